@@ -7,8 +7,7 @@
 //  1. sends the messages of TakeOutput and starts its reads and verifications;
 //  2. if HasWrite and no write is in progress, stores TakeWrite with one sync and
 //     then calls ConfirmSync, which releases the votes that depend on that write;
-//  3. if HasLoad and no load is in progress, reads the links of GetLoad and calls HandleLoad;
-//  4. calls Tick no later than GetDeadline.
+//  3. calls Tick no later than GetDeadline.
 //
 // Messages passed to Step have been decoded and verified by package wire. If a
 // write fails, the caller discards the Engine and builds a new one from the disk.
@@ -18,9 +17,9 @@
 //	sender    signs and submits this member's entries
 //	relay     builds blocks and certificates
 //	election  chooses the group's relay
-//	voter     locks, votes, certifies and delivers
+//	voter     echoes, locks, confirms and delivers
 //	rejoin    restores forgotten votes after a start
 //	catchup   fetches missed links, and bounds the lag
 //
-// They share packages local (identity, time, outbox), commit (the next write), pool (unlocked entries) and chain.
+// They share packages local (identity, time, outbox), commit (the next write) and chain.
 package broadcast

@@ -9,7 +9,6 @@ import (
 	"github.com/hillcrest-clearing/quorate/internal/broadcast/election"
 	"github.com/hillcrest-clearing/quorate/internal/broadcast/local"
 	"github.com/hillcrest-clearing/quorate/internal/broadcast/sender"
-	"github.com/hillcrest-clearing/quorate/internal/broadcast/voter"
 	"github.com/hillcrest-clearing/quorate/internal/durable"
 	"github.com/hillcrest-clearing/quorate/internal/wire"
 )
@@ -23,8 +22,6 @@ type (
 	Write = commit.Write
 	// Read asks the caller to answer a peer's Fetch from the disk.
 	Read = catchup.Read
-	// Load asks the caller for offloaded links.
-	Load = voter.Load
 	// Window says what Propose accepts now.
 	Window = sender.Window
 	// Relays are the members that may relay for others.
@@ -51,8 +48,6 @@ type Config struct {
 	Lottery election.Lottery
 	// Seed must be unpredictable and new at every start, because nonces derive from it.
 	Seed [32]byte
-	// MaxLockBytes bounds the memory of the payloads and certificates of ready locks. 0 selects 16 MiB.
-	MaxLockBytes int64
 	// VoterState describes the disk. It is not wire.VoterRejoined.
 	VoterState wire.VoterState
 	// IsCopy is true if VoterState is wire.VoterRestored because the disk is a marked or recognized copy.
@@ -68,9 +63,6 @@ type Output struct {
 	// Unverified are certificates that this member built as a relay. The caller
 	// verifies each one and calls HandleVerdict.
 	Unverified []*evidence.Certificate
-	// Withdrawn are this member's batches that will never be delivered, because one of them missed its deadline.
-	// They follow, in order, all its other outstanding batches.
-	Withdrawn []*evidence.Batch
 }
 
 // Engine is one member's part of the protocol, from one start to the next.
@@ -151,22 +143,17 @@ func (e *Engine) Tick(now Now) {
 
 // GetDeadline returns the counter value at which Tick is next due.
 func (e *Engine) GetDeadline() time.Duration {
-	return min(e.nextTickAt, e.roles.relay.GetDeadline(), e.roles.election.GetDeadline())
+	return min(e.nextTickAt, e.roles.voter.GetDeadline(), e.roles.relay.GetDeadline(), e.roles.election.GetDeadline())
 }
 
 // Propose signs and submits a batch of payload, which summary describes. It returns nil
-// if incarnation or the size does not fit the window. Otherwise a later Output has the batch in Withdrawn, or a
-// later Write in either Deliveries or Dropped. The member commits to it only before notAfter, with a stamp that ends by then.
+// if incarnation or the size does not fit the window. Otherwise a later Write has the
+// batch in either Deliveries or Dropped. It is delivered only with a stamp that ends by notAfter.
 func (e *Engine) Propose(
 	now Now, incarnation uint64, payload []byte, summary evidence.PayloadSummary, notAfter evidence.Time,
 ) (batch *evidence.Batch) {
 	e.applyInput(now, func() { batch = e.roles.sender.Propose(incarnation, payload, summary, notAfter) })
 	return batch
-}
-
-// ExpireBatches treats the deadlines up to through as passed. It needs neither a quorum nor trusted time.
-func (e *Engine) ExpireBatches(now Now, through evidence.Time) {
-	e.applyInput(now, func() { e.roles.sender.ExpireBatches(through) })
 }
 
 // DemandCompleteness makes the member ask all peers until GetCompleteThrough has reached through.
@@ -198,14 +185,13 @@ func (e *Engine) smoothLocalTime(mean, sample time.Duration) time.Duration {
 func (e *Engine) TakeOutput() Output {
 	return Output{
 		Messages: e.roles.member.TakeMessages(), Reads: e.roles.supplier.TakeReads(),
-		Unverified: e.roles.relay.TakeUnverified(), Withdrawn: e.roles.sender.TakeWithdrawn(),
+		Unverified: e.roles.relay.TakeUnverified(),
 	}
 }
 
 // TakeWrite returns the state to store, with all locks if isSnapshot. It requires HasWrite, and that
 // the previous write is confirmed.
 func (e *Engine) TakeWrite(now Now, isSnapshot bool) Write {
-	e.roles.offloader.OffloadLocks()
 	write := e.roles.writes.TakeWrite()
 	if e.writtenAt = now.Counter; isSnapshot {
 		write.Locks, write.IsSnapshot = e.roles.state.SnapshotLocks(), true
@@ -218,16 +204,6 @@ func (e *Engine) ConfirmSync(now Now) {
 	e.applyInput(now, func() {
 		e.roles.member.SyncTime = e.smoothLocalTime(e.roles.member.SyncTime, now.Counter-e.writtenAt)
 		e.roles.poll.HandleSync(e.roles.writes.ConfirmSync().Deliveries)
-	})
-}
-
-// HandleLoad runs the actions that wait for links, the result of a Load of sender.
-func (e *Engine) HandleLoad(now Now, sender int, links []*evidence.Link) {
-	e.applyInput(now, func() {
-		e.roles.offloader.HandleLoad(sender, links, func() {
-			e.roles.ledger.CertifyHeldChains(sender)
-			e.roles.reporter.ReplayRequests(sender)
-		})
 	})
 }
 

@@ -36,12 +36,11 @@ func (b *relayBlocks) recordParts(blockDigest evidence.Digest, parts blockParts)
 // Each block counts once. One that has expired by now does not count, since it may be forgotten.
 func (b *relayBlocks) recordFetchedLinks(links []evidence.Delivery, relay int, now evidence.Time) (hasMissedBlock bool) {
 	for _, link := range links {
-		for _, certificate := range [...]*evidence.Certificate{link.Echo, link.Certificate} {
-			isOwed := certificate != nil && certificate.Relay == relay && certificate.Expiry > now
-			if isOwed && b.getParts(certificate.BlockDigest) != allParts {
-				b.recordParts(certificate.BlockDigest, allParts)
-				hasMissedBlock = true
-			}
+		certificate := link.Certificate
+		isOwed := certificate != nil && certificate.Relay == relay && certificate.Expiry > now
+		if isOwed && b.getParts(certificate.BlockDigest) != allParts {
+			b.recordParts(certificate.BlockDigest, allParts)
+			hasMissedBlock = true
 		}
 	}
 	return hasMissedBlock

@@ -8,7 +8,6 @@ import (
 	"github.com/hillcrest-clearing/quorate/internal/broadcast/commit"
 	"github.com/hillcrest-clearing/quorate/internal/broadcast/election"
 	"github.com/hillcrest-clearing/quorate/internal/broadcast/local"
-	"github.com/hillcrest-clearing/quorate/internal/broadcast/pool"
 	"github.com/hillcrest-clearing/quorate/internal/broadcast/rejoin"
 	"github.com/hillcrest-clearing/quorate/internal/broadcast/relay"
 	"github.com/hillcrest-clearing/quorate/internal/broadcast/sender"
@@ -17,19 +16,14 @@ import (
 	"github.com/hillcrest-clearing/quorate/internal/wire"
 )
 
-// maxRecentCertificateCount is at least the number of blocks that a relay has in flight.
-const maxRecentCertificateCount = 5
-
 // roles holds the roles of one member, and routes each message and event to those that it concerns.
 type roles struct {
 	member *local.Member
 	writes *commit.Queue
-	pool   *pool.Pool
 
 	state     *voter.State
 	voter     *voter.Voter
 	ledger    *voter.Ledger
-	offloader *voter.Offloader
 	rejoin    *rejoin.Rejoin
 	reporter  *rejoin.Reporter
 	fetcher   *catchup.Fetcher
@@ -42,23 +36,20 @@ type roles struct {
 	sender    *sender.Sender
 
 	// hasDuplicateKey is indexed by member.
-	hasDuplicateKey []bool
-	// recentCertificates are the last ones of the group's relays, oldest first. One may overtake its block.
-	recentCertificates  []*evidence.Certificate
+	hasDuplicateKey     []bool
 	relayBlocks         relayBlocks
 	deliveredBatchCount uint64
-	// isSealed is true once the member has stopped voting in this epoch.
+	// isSealed is true once the member has stopped voting in this epoch. It never votes in a three-phase epoch.
 	isSealed bool
 }
 
 func newRoles(config Config, heads []evidence.Head, locks durable.Locks, now Now) *roles {
 	member, writes := local.NewMember(config.Roster, config.Self, config.Signer, config.Seed, now), commit.NewQueue()
 	member.VoterState = config.VoterState
-	r := &roles{member: member, writes: writes, pool: pool.New(member), hasDuplicateKey: make([]bool, len(heads))}
-	r.state = voter.NewState(member, writes, r.pool, heads)
-	r.offloader = voter.NewOffloader(r.state, config.MaxLockBytes)
-	r.ledger = voter.NewLedger(r.state, locks.Certified, r, r.offloader.RequestUrgentLoad)
-	merger := voter.NewMerger(r.state, locks)
+	r := &roles{member: member, writes: writes, hasDuplicateKey: make([]bool, len(heads)), isSealed: !config.Roster.IsTwoPhase()}
+	r.state = voter.NewState(member, writes, heads, locks.Equivocations)
+	r.ledger = voter.NewLedger(r.state, r)
+	merger := voter.Merger{State: r.state}
 	r.fetcher = catchup.NewFetcher(member, writes, r.state, r.absorbFetchedLinks)
 	r.fetcher.GetFetchHeight = r.state.GetHeldLinks().GetFetchHeight
 	r.supplier = catchup.NewSupplier(member, writes, r.state, r.isVoting)
@@ -67,9 +58,11 @@ func newRoles(config Config, heads []evidence.Head, locks durable.Locks, now Now
 	r.sequencer = catchup.NewSequencer(member, r.state, r.ledger, r.state.GetHeldLinks(), r.poll)
 	r.rejoin = rejoin.New(member, writes, rejoin.Ports{
 		GetHead: r.state.GetHead, MergeSummary: merger.MergeSummary, AbsorbLinks: r.ledger.AbsorbLinks,
-		IsContradicted: merger.IsContradicted,
-		FetchCertified: func(peer int, heights []uint64) { r.fetcher.RecordClaim(peer, catchup.Claim{Heights: heights}) },
-		MeasureLinks:   func() { r.election.MeasureLinks() },
+		IsContradicted: merger.IsContradicted, GetFinalHeight: merger.GetFinalHeight,
+		FetchCertified: func(peer int, heights []uint64) {
+			r.fetcher.RecordClaim(peer, catchup.Claim{Heights: heights, IsDelivered: config.Roster.IsTwoPhase()})
+		},
+		MeasureLinks: func() { r.election.MeasureLinks() },
 	})
 	if config.IsCopy {
 		r.rejoin.MarkAsCopy()
@@ -78,20 +71,19 @@ func newRoles(config Config, heads []evidence.Head, locks durable.Locks, now Now
 		r.rejoin.SkipPeer(peer)
 	}
 	r.reporter = rejoin.NewReporter(member, rejoin.ReporterPorts{
-		HasWaited: r.rejoin.HasWaited, GetStartedBy: r.rejoin.GetStartedBy, Summarize: merger.Summarize, ReadChain: r.offloader.ReadChain,
+		HasWaited: r.rejoin.HasWaited, GetStartedBy: r.rejoin.GetStartedBy, Summarize: merger.Summarize, GetLocks: r.state.GetCertified,
 	})
-	r.voter = voter.NewVoter(r.state, r.isVoting, r.passVote)
+	r.voter = voter.NewVoter(r.state, voter.Ports{IsVoting: r.isVoting, IsGroupRelay: r.isActingRelay, PassVote: r.passVote})
 	r.election = election.New(member, election.Ports{
 		Lottery: config.Lottery, CanVote: r.canVote, MayDraw: r.canRelay, IsExposed: r.isExposed,
 	})
 	r.relay = relay.New(member, relay.Ports{
-		Chains: r.state, Voter: r.voter, Pool: r.pool, AbsorbLinks: r.ledger.AbsorbLinks, IsExposed: r.isExposed,
+		Chains: r.state, Voter: r.voter, HandleBlock: r.handleOwnBlock, AbsorbLinks: r.ledger.AbsorbLinks, IsExposed: r.isExposed,
 	})
 	r.finisher = catchup.NewFinisher(member, r.state, r.relay, r.election.IsSteady)
-	r.sender = sender.New(member, writes, sender.Ports{
-		Chains: r.state, Election: r.election, Relay: r.relay,
-		BuildOwnLockReply: func() *wire.LockReply { return r.reporter.BuildLockReply(&wire.LockRequest{Sender: member.Self}) },
-	})
+	r.sender = sender.New(member, writes, sender.Ports{Chains: r.state, Election: r.election, Relay: r.relay})
+	r.ledger.RestoreLocks(locks.Certified)
+	r.sequencer.FinishInput()
 	return r
 }
 
@@ -159,14 +151,14 @@ func (r *roles) routeMessage(from int, message wire.Message) {
 		r.reporter.HandleLockRequest(from, message)
 	case *wire.LockReply:
 		r.rejoin.HandleLockReply(from, message)
-		r.sender.HandleLockReply(message)
 	}
 }
 
 func (r *roles) handleBlock(from int, block *wire.Block) {
 	r.sender.HandleBlock(from)
 	r.handleCertificate(from, block.Previous)
-	r.ledger.AbsorbLinks(block.Links)
+	r.ledger.AbsorbLinks(block.Locks)
+	hasCertificate := r.ledger.HandleBlock(block, r.isGroupRelay(from))
 	if r.voter.HandleBlock(block); !r.writes.HasWrite() {
 		r.sender.HandleIdleRelay(from)
 	}
@@ -178,13 +170,21 @@ func (r *roles) handleBlock(from int, block *wire.Block) {
 	if isFromRelay || !r.isGroupRelay(from) {
 		r.relay.ObserveBlock(block, isFromRelay)
 	}
-	for _, certificate := range r.recentCertificates {
-		if certificate.BlockDigest == block.Digest {
-			r.ledger.HandleCertificate(certificate, pool.RelayClass)
-			return
-		}
+	if !hasCertificate {
+		r.election.HandleBlock(from)
 	}
-	r.election.HandleBlock(from)
+}
+
+func (r *roles) handleOwnBlock(block *wire.Block) {
+	r.ledger.HandleBlock(block, true)
+	r.voter.HandleBlock(block)
+	r.voter.Run()
+}
+
+// isActingRelay reports whether member relays for all senders, or is about to. Any member can be the successor before a quorum agrees.
+func (r *roles) isActingRelay(member int) bool {
+	relays := r.election.GetRelays()
+	return member == relays.Current || member == relays.Successor && r.election.IsTermEnding()
 }
 
 // isGroupRelay includes the relays that other members may still or already follow.
@@ -202,13 +202,7 @@ func (r *roles) handleCertificate(from int, certificate *evidence.Certificate) {
 	if from == r.election.GetRelays().Current {
 		r.relayBlocks.recordParts(certificate.BlockDigest, certificatePart)
 	}
-	class := pool.OtherClass
-	if r.isGroupRelay(from) || from == r.member.Self {
-		class = pool.RelayClass
-		r.recentCertificates = append(r.recentCertificates[max(0, len(r.recentCertificates)+1-maxRecentCertificateCount):], certificate)
-	}
-	r.election.HandleCertificate(from, r.ledger.HandleCertificate(certificate, class))
-	r.sender.HandleCertificate(certificate)
+	r.election.HandleCertificate(from, r.ledger.HandleCertificate(certificate, r.isGroupRelay(from) || from == r.member.Self))
 }
 
 func (r *roles) handleSupply(from int, supply *wire.Supply) {
@@ -217,16 +211,16 @@ func (r *roles) handleSupply(from int, supply *wire.Supply) {
 		unlocked = r.state.ListUnlockedEntries(supply.Deliveries)
 	}
 	r.state.GetHeldLinks().RecordReply(supply.Deliveries, from, r.member.Roster.GetFaultBound()+1)
-	hasAdvanced := r.fetcher.HandleSupply(from, supply)
-	if r.ledger.RecordSupplier(from); !hasAdvanced {
+	if !r.fetcher.HandleSupply(from, supply) {
 		return
 	}
-	if slices.ContainsFunc(unlocked, func(ready *evidence.Ready) bool { return ready.Height <= r.state.GetHead(ready.Sender).Height }) {
+	if slices.ContainsFunc(unlocked, func(ready *evidence.Ready) bool { return ready.Height <= r.state.GetDeliveredHeight(ready.Sender) }) {
 		r.rejoin.RecordUnlockedLink()
 	}
 	r.rejoin.MergeAnswers()
-	hasMissedBlock := r.relayBlocks.recordFetchedLinks(supply.Deliveries, r.election.GetRelays().Current, r.member.Now.Time.Earliest)
-	if last := supply.Deliveries[len(supply.Deliveries)-1]; hasMissedBlock && !supply.HasMore && last.Certificate != nil {
+	links := slices.Concat(supply.Deliveries, supply.Locks)
+	hasMissedBlock := r.relayBlocks.recordFetchedLinks(links, r.election.GetRelays().Current, r.member.Now.Time.Earliest)
+	if last := links[len(links)-1]; hasMissedBlock && !supply.HasMore && last.Certificate != nil {
 		r.election.HandleFetchedCertificate(last.Certificate.Relay)
 	}
 }
@@ -246,13 +240,18 @@ func (r *roles) passVote(relay int, vote *wire.Vote) {
 	}
 }
 
-// HandleCertified implements voter.Listener.
-func (r *roles) HandleCertified(link *evidence.Link) {
-	if r.election.GetRelays().Current == r.member.Self {
-		r.relay.QueueConfirmation(link.Ready.Sender)
-	}
+// HandleLocked implements voter.Listener.
+func (r *roles) HandleLocked(link *evidence.Link, certificate *evidence.Certificate) {
+	r.relay.HandleLocked(link.Ready.Sender, certificate)
 	if link.Ready.Sender == r.member.Self {
-		r.sender.HandleCertified(link)
+		r.sender.HandleLocked(link, certificate.Relay)
+	}
+}
+
+// HandleConfirmed implements voter.Listener.
+func (r *roles) HandleConfirmed(link *evidence.Link) {
+	if link.Ready.Sender == r.member.Self {
+		r.sender.HandleConfirmed(link)
 	}
 }
 
@@ -301,14 +300,16 @@ func (r *roles) tick() {
 	r.sender.Tick()
 }
 
-// finishInput lets the sequencer, the election and the relay react to an input.
+// finishInput lets the sequencer, the election, the voter and the relay react to an input.
 func (r *roles) finishInput() {
 	r.sequencer.FinishInput()
 	for r.election.Update() {
 		current := r.election.GetRelays().Current
+		r.voter.StartTerm()
 		r.relay.StartTerm(current == r.member.Self)
 		r.sender.SetRelay(current)
 	}
+	r.voter.Run()
 	r.relay.SetRetiring(r.election.IsTermEnding())
 	if r.relay.Run() != nil {
 		r.election.HandleBlock(r.member.Self)

@@ -37,14 +37,6 @@ func (v View) ListStoredChains() [][]evidence.Position {
 	return v.ListCertifiedChains()
 }
 
-// ListLockedChains returns, for each sender, the ready locks from its certified head to the highest one. They may be stripped.
-func (v View) ListLockedChains() (chains [][]*evidence.Link) {
-	for sender := range v.roles.member.Roster.GetMemberCount() {
-		chains = append(chains, v.roles.state.GetLockedChain(sender))
-	}
-	return chains
-}
-
 // ListCertifiedChains is ListStoredChains without its conditions.
 func (v View) ListCertifiedChains() (chains [][]evidence.Position) {
 	for sender := range v.roles.member.Roster.GetMemberCount() {

@@ -5,6 +5,7 @@ import (
 
 	"github.com/hillcrest-clearing/quorate/evidence"
 	"github.com/hillcrest-clearing/quorate/internal/broadcast/catchup"
+	"github.com/hillcrest-clearing/quorate/internal/broadcast/chain"
 )
 
 // View reads the state of an Engine, as of its last input.
@@ -18,16 +19,18 @@ type Counters struct {
 	DeliveredBatches                      uint64
 	Retries, Openings, TermChanges        uint64
 	Fetches                               uint64
+	// MissedStamps counts the relayed blocks whose stamps have ended before f+1 voters held them.
+	MissedStamps uint64
 }
 
 // StreamStatus is the state of one sender's stream.
 type StreamStatus struct {
-	// Head is the end of the certified chain. It may be ahead of the disk.
+	// Head is the end of the locked chain. It may be ahead of the disk, and its undelivered links may be outranked.
 	Head evidence.Head
-	// PendingCount and PendingBytes measure the uncertified entries in memory.
+	// PendingCount is the number of known entries that are not delivered, and PendingBytes the payload size of the locks.
 	PendingCount int
 	PendingBytes int64
-	// LockCount is the number of echo and ready locks.
+	// LockCount is the number of locks.
 	LockCount    int
 	Equivocation *evidence.Equivocation
 }
@@ -42,23 +45,25 @@ func (v View) GetCounters() Counters {
 	return Counters{
 		RelayedBlocks: r.relay.BlockCount, Votes: r.voter.VoteCount, RejectedEntries: r.voter.RejectionCount,
 		DeliveredBatches: r.deliveredBatchCount, Retries: retryCount, Openings: openingCount,
-		TermChanges: r.election.ChangeCount, Fetches: r.fetcher.FetchCount,
+		TermChanges: r.election.ChangeCount, Fetches: r.fetcher.FetchCount, MissedStamps: r.relay.MissCount,
 	}
 }
 
 // GetStreamStatus returns the state of sender's stream.
 func (v View) GetStreamStatus(sender int) StreamStatus {
 	r := v.roles
+	locks := chain.UnwrapLinks(r.state.GetCertified(sender))
 	return StreamStatus{
-		Head: r.state.GetHead(sender), PendingCount: len(r.pool.ListCandidates(sender)), PendingBytes: r.pool.GetPayloadBytes(sender),
-		LockCount: r.state.CountLocks(sender), Equivocation: r.state.Equivocations.GetProof(sender),
+		Head: r.state.GetHead(sender), PendingCount: r.state.Equivocations.CountEntries(sender), PendingBytes: chain.SumPayloadSizes(locks),
+		LockCount: len(locks), Equivocation: r.state.Equivocations.GetProof(sender),
 	}
 }
 
-// GetCertifiedHeads returns the ends of the certified chains, indexed by sender. They count only if the member has rejoined.
-func (v View) GetCertifiedHeads() (heads []evidence.Head, isRejoined bool) {
+// GetCertifiedHeads returns, by sender, the end of the links that the member
+// has held since lockedBy. They count only if the member has rejoined.
+func (v View) GetCertifiedHeads(lockedBy evidence.Time) (heads []evidence.Head, isRejoined bool) {
 	for sender := range v.roles.member.Roster.GetMemberCount() {
-		heads = append(heads, v.roles.state.GetHead(sender))
+		heads = append(heads, v.roles.state.GetLockedHead(sender, lockedBy))
 	}
 	return heads, v.IsRejoined()
 }
@@ -81,7 +86,7 @@ func (v View) IsFenced() bool { return v.roles.sender.IsFenced() }
 // GetProcessID returns the sender.ParseProcessID of the opening entries that this engine signs.
 func (v View) GetProcessID() uint64 { return v.roles.member.ProcessID }
 
-// GetTakeoverCount returns how many opening entries of other processes with this member's key were certified since the start.
+// GetTakeoverCount returns how many opening entries of other processes with this member's key were delivered since the start.
 func (v View) GetTakeoverCount() uint64 { return v.roles.sender.GetTakeoverCount() }
 
 // IsExposed reports whether member is known to be faulty: there is a proof that it signed conflicting
@@ -106,12 +111,3 @@ func (v View) HasWrite() bool { return v.roles.writes.HasWrite() }
 // GetUnsyncedBytes returns the approximate size of the state that is not on disk yet, and of the
 // actions that wait for it. The caller bounds it by delaying input.
 func (v View) GetUnsyncedBytes() int64 { return v.roles.writes.GetUnsyncedBytes() }
-
-// GetLockBytes returns the memory of the payloads and certificates of other senders' ready locks.
-func (v View) GetLockBytes() int64 { return v.roles.offloader.GetLockBytes() }
-
-// HasLoad reports whether an action waits for offloaded links.
-func (v View) HasLoad() bool { return v.roles.offloader.HasLoad() }
-
-// GetLoad returns the next load. It requires HasLoad.
-func (v View) GetLoad() Load { return v.roles.offloader.GetLoad() }

@@ -2,6 +2,7 @@ package wire
 
 import (
 	"math"
+	"slices"
 
 	"github.com/hillcrest-clearing/quorate/evidence"
 	"github.com/hillcrest-clearing/quorate/internal/codec"
@@ -179,7 +180,11 @@ func DecodeLongSupply(roster *evidence.Roster, data []byte) (*Supply, error) {
 }
 
 func readLocks(roster *evidence.Roster, reader *codec.Reader) []evidence.Delivery {
-	return checkChains(reader, roster.ReadLocks(reader, MaxSupplyLinkCount))
+	locks := checkChains(reader, roster.ReadLocks(reader, MaxSupplyLinkCount))
+	if slices.ContainsFunc(locks, roster.IsConfirmed) {
+		reader.Failf("lock has a confirmation certificate, expected it among the deliveries")
+	}
+	return locks
 }
 
 // checkChains requires that deliveries have payloads, and form one chain for each sender that ends with a certificate.

@@ -1,19 +1,20 @@
 // Package catchup gives totality, and the evidence that a member is current. The Fetcher gets the links that peers
-// claim, the Supplier answers such fetches, the Finisher has hidden certified links confirmed, and the Poll bounds the lag.
+// claim, the Supplier answers such fetches, the Finisher has abandoned locks confirmed, and the Poll bounds the lag.
 package catchup
 
 import "github.com/hillcrest-clearing/quorate/evidence"
 
 // Chains is a member's view of all senders' chains.
 type Chains interface {
-	// GetHead returns the end of the certified chain.
+	// GetHead returns the end of the locked chain, and GetLockedHead that of the links that the member has held since lockedBy.
 	GetHead(sender int) evidence.Head
+	GetLockedHead(sender int, lockedBy evidence.Time) evidence.Head
 	GetDeliveredHeight(sender int) uint64
-	// GetCertified returns the certified, undelivered links.
+	// GetCertified returns the locks.
 	GetCertified(sender int) []evidence.Delivery
 }
 
-// Claim is a peer's statement of its certified heights, or of its delivered ones. Heights is indexed by sender.
+// Claim is a peer's statement of its locked heights, or of its delivered ones. Heights is indexed by sender.
 type Claim struct {
 	Heights     []uint64
 	IsDelivered bool

@@ -219,8 +219,8 @@ func (f *Fetcher) fetchLinks() {
 	source := &f.sources[peer]
 	heights := listHeights(f.chains, len(f.sources), false)
 	for sender, height := range source.claim.Heights {
-		if source.claim.IsDelivered && height <= heights[sender] && height > f.chains.GetDeliveredHeight(sender) {
-			// Only the confirmation certificate is missing.
+		if height > getHeight(f.chains, sender, source.claim.IsDelivered) {
+			// The peer's links need not continue this member's locks.
 			heights[sender] = f.chains.GetDeliveredHeight(sender)
 		}
 	}
@@ -278,11 +278,12 @@ func (f *Fetcher) lowerOutdatedReplyTimes(replyTime time.Duration) {
 // HandleSupply applies the links of supply. It reports whether supply was an awaited reply that advanced a chain.
 func (f *Fetcher) HandleSupply(peer int, supply *wire.Supply) bool {
 	previousHeights := listHeights(f.chains, len(f.sources), false)
-	hasAdvanced, source, now := f.absorbLinks(supply.Deliveries), &f.sources[peer], f.member.Now.Counter
+	links := slices.Concat(supply.Deliveries, supply.Locks)
+	hasAdvanced, source, now := f.absorbLinks(links), &f.sources[peer], f.member.Now.Counter
 	if supply.Purpose != wire.PurposeCatchUp {
 		return false
 	}
-	if len(supply.Deliveries) > 0 {
+	if len(links) > 0 {
 		// On a slow downlink the Fetch can have expired.
 		source.replyTime = now - source.fetchedAt
 	}
@@ -300,14 +301,19 @@ func (f *Fetcher) HandleSupply(peer int, supply *wire.Supply) bool {
 		f.replyTime = max(now-source.fetchedAt, local.Smooth(f.replyTime, now-source.fetchedAt))
 		f.lowerOutdatedReplyTimes(source.replyTime)
 		f.bulkUntil, f.isAwaitingReply = 0, false
-		claimedLinks := f.filterCommonlyClaimed(supply.Deliveries, previousHeights)
+		claimedLinks := f.filterCommonlyClaimed(links, previousHeights)
 		// Otherwise only late peers might be asked, and no other would renew its part of computeHonestReplyTime.
 		source.isProven = isFull(claimedLinks, source.sizeShift) && source.replyTime <= provenPeerInterval
 		if supply.HasMore {
 			f.bulkUntil = now + bulkTime
 		}
-	case len(supply.Deliveries) == 0 && !source.hasSkippedSender && source.claimedAt <= source.fetchedAt && !f.hasReached(source.claim):
-		source.claim, source.ignoredUntil, f.isAwaitingReply = Claim{}, now+falseClaimPenalty, false
+	case len(links) == 0 && !source.hasSkippedSender && source.claimedAt <= source.fetchedAt && !f.hasReached(source.claim):
+		penalty := falseClaimPenalty
+		if !source.claim.IsDelivered {
+			// An honest peer's lock may have been outranked.
+			penalty = getRepeatInterval(f.member.Roster)
+		}
+		source.claim, source.ignoredUntil, f.isAwaitingReply = Claim{}, now+penalty, false
 	default:
 		// Another peer was faster, or this one sent old links. Its next announcement renews the claim.
 		source.claim = Claim{}

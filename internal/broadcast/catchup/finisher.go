@@ -5,10 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/hillcrest-clearing/quorate/evidence"
-	"github.com/hillcrest-clearing/quorate/internal/broadcast/chain"
 	"github.com/hillcrest-clearing/quorate/internal/broadcast/local"
-	"github.com/hillcrest-clearing/quorate/internal/durable"
 	"github.com/hillcrest-clearing/quorate/internal/wire"
 )
 
@@ -19,12 +16,11 @@ const (
 	pushAttemptCount = 2
 )
 
-// Finisher completes the broadcasts that stopped halfway. It has certified links confirmed whatever their sender and the
-// relay do, since some member may have delivered one and lost its disk. It also relays the ready locks of an unreachable
-// sender. The holders of a link wait for random times, and the first one usually settles it for all.
+// Finisher completes the broadcasts that stopped halfway. It has locks confirmed whatever their sender and the relay do, since some
+// member may have delivered one and lost its disk. The holders of a link wait for random times, and the first one usually settles it for all.
 type Finisher struct {
 	member *local.Member
-	chains LockedChains
+	chains Chains
 	relay  Relay
 	// isGroupSteady reports whether the group's relay has lasted for the given time, and keeps up.
 	isGroupSteady func(minTermLength time.Duration) bool
@@ -37,22 +33,14 @@ type Finisher struct {
 	hasSlowLinks bool
 }
 
-// LockedChains adds the ready locks to Chains.
-type LockedChains interface {
-	Chains
-	GetLockedChain(sender int) []*evidence.Link
-	GetPromise(sender int) uint64
-}
-
 // Relay is this member as a relay.
 type Relay interface {
-	HandleSubmit(sender int, submit *wire.Submit)
 	QueueLinkConfirmation(sender int, height uint64)
 }
 
 type finishTimer struct {
-	// nextAt is 0 while the timer is off. It runs until the link at height is delivered: the head when the timer started, or else
-	// the first lock. Any delivery would not do, since a faulty sender can have old links delivered
+	// nextAt is 0 while the timer is off. It runs until the link at height is delivered: the head when the timer started.
+	// Any delivery would not do, since a faulty sender can have old links delivered
 	// and keep a window of newer ones waiting.
 	nextAt       time.Duration
 	height       uint64
@@ -64,23 +52,11 @@ type finishTimer struct {
 }
 
 // NewFinisher returns a Finisher whose timers are off.
-func NewFinisher(member *local.Member, chains LockedChains, relay Relay, isGroupSteady func(time.Duration) bool) *Finisher {
+func NewFinisher(member *local.Member, chains Chains, relay Relay, isGroupSteady func(time.Duration) bool) *Finisher {
 	return &Finisher{
 		member: member, chains: chains, relay: relay, isGroupSteady: isGroupSteady,
 		timers: make([]finishTimer, member.Roster.GetMemberCount()),
 	}
-}
-
-// listAbandonedLocks returns the ready locks that an unreachable sender has left, if voters can accept them and they are in memory.
-func (f *Finisher) listAbandonedLocks(sender int) []*evidence.Link {
-	if sender == f.member.Self || f.member.IsReachablePeer(sender) {
-		return nil
-	}
-	locks := f.chains.GetLockedChain(sender)
-	if len(locks) == 0 || chain.GetTip(locks).Incarnation < f.chains.GetPromise(sender) || slices.ContainsFunc(locks, durable.IsStripped) {
-		return nil
-	}
-	return locks
 }
 
 // Tick requires that the member can vote. It serves the sender that has been due for longest, so that faulty ones cannot starve it.
@@ -96,7 +72,7 @@ func (f *Finisher) Tick() {
 	var dueSenders []int
 	for sender := range f.timers {
 		timer := &f.timers[sender]
-		isFinished := len(f.chains.GetCertified(sender))+len(f.listAbandonedLocks(sender)) == 0
+		isFinished := len(f.chains.GetCertified(sender)) == 0
 		if deliveredHeight := f.chains.GetDeliveredHeight(sender); isFinished || timer.nextAt == 0 || deliveredHeight >= timer.height {
 			*timer = finishTimer{height: max(f.chains.GetHead(sender).Height, deliveredHeight+1), startedAt: now}
 		}
@@ -175,30 +151,10 @@ func (f *Finisher) startTimer(timer *finishTimer) {
 }
 
 func (f *Finisher) relayLinks(sender int) {
-	submit, locks := &wire.Submit{}, f.listAbandonedLocks(sender)
 	// On a slow network the timers of all members expire together, and the relay attaches the links if voters lack them.
 	if f.timers[sender].attemptCount >= pushAttemptCount {
-		f.pushLinks(slices.Clone(f.chains.GetCertified(sender)))
-		f.pushLinks(chain.WrapLinks(locks))
+		f.member.Send(local.AllPeers, &wire.Supply{Purpose: wire.PurposePush, Locks: slices.Clone(f.chains.GetCertified(sender))})
 	}
-	for _, lock := range locks {
-		submit.Entries = append(submit.Entries, lock.Ready)
-	}
-	f.relay.HandleSubmit(f.member.Self, submit)
 	// The sender can keep the newest link from the other voters. They have had the time to fetch this one.
 	f.relay.QueueLinkConfirmation(sender, f.timers[sender].height)
-}
-
-// pushLinks sends links to all peers. A message holds one window, so longer lists are split after a certificate.
-func (f *Finisher) pushLinks(links []evidence.Delivery) {
-	for len(links) > 0 {
-		count := len(links)
-		for index, link := range slices.Backward(links) {
-			if link.Certificate != nil && !chain.FitsWindow(f.member.Roster, chain.UnwrapLinks(links[:count])) {
-				count = index + 1
-			}
-		}
-		f.member.Send(local.AllPeers, &wire.Supply{Purpose: wire.PurposePush, Deliveries: links[:count]})
-		links = links[count:]
-	}
 }

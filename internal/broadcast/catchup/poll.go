@@ -28,9 +28,13 @@ func ComputeMaxLag(roster *evidence.Roster) time.Duration {
 	return 2500 * time.Millisecond
 }
 
-// Poll keeps asking the peers for their certified heights. A peer is reached once this member's disk has delivered all of its
-// reply. A quorum has certified each delivered link, so with q-1 reached peers the disk has whatever any honest member
+// getRepeatInterval returns the time after which a peer is asked again whether it still holds the locks that it has reported.
+func getRepeatInterval(roster *evidence.Roster) time.Duration { return ComputeMaxLag(roster) / 8 }
+
+// Poll keeps asking the peers for their locked heights. A peer is reached once this member's disk has delivered all of its
+// reply. f+1 honest members keep each delivered link locked, so with q-1 reached peers the disk has whatever any honest member
 // had delivered when the requests left. The honest peers are at least q-1, so that needs no reply of a faulty one.
+// A reported lock may be outranked instead, so a request is repeated for the links that the peer has held since the first.
 // An announcement counts as the reply to a request of the time that it states, so a small group seldom sends one.
 type Poll struct {
 	member      *local.Member
@@ -47,9 +51,9 @@ type Poll struct {
 	// All peers are asked while completeThrough is below demandedThrough.
 	completeThrough, demandedThrough evidence.Time
 	demandRate                       ratelimit.Bucket
-	// nextDemandIndex and nextPeriodicIndex are the indexes in order at which the next requests start. A faulty peer can be
+	// These are the indexes in order at which the next requests start. A faulty peer can be
 	// due at every tick, so a fixed start would let the first few take all requests.
-	nextDemandIndex, nextPeriodicIndex int
+	nextDemandIndex, nextPeriodicIndex, nextRepeatIndex int
 }
 
 type peerPoll struct {
@@ -59,13 +63,15 @@ type peerPoll struct {
 	heights []uint64
 	// isCertified is true once this member has certified heights.
 	isCertified bool
+	// repeatAt is when latest is repeated, if the disk has not reached heights.
+	repeatAt time.Duration
 }
 
 type request struct {
 	// expiresAt is the counter at the request plus the maximal lag, or 0.
 	expiresAt time.Duration
-	// sentAt is at most the true time of the request.
-	sentAt evidence.Time
+	// sentAt is at most the true time of the request, and lockedBy at least.
+	sentAt, lockedBy evidence.Time
 }
 
 func (p *peerPoll) isPending() bool { return p.latest.expiresAt > p.reached.expiresAt }
@@ -98,7 +104,15 @@ func (p *Poll) computeNonce(poll *peerPoll) uint64 {
 
 // HandleRequest requires that the member has rejoined.
 func (p *Poll) HandleRequest(peer int, request *wire.ProgressRequest) {
-	p.member.Send(peer, &wire.Progress{Nonce: request.Nonce, Heights: listHeights(p.chains, len(p.peers), false)})
+	p.member.Send(peer, &wire.Progress{Nonce: request.Nonce, Heights: p.listLockedHeights(request.LockedBy)})
+}
+
+func (p *Poll) listLockedHeights(lockedBy evidence.Time) []uint64 {
+	heights := make([]uint64, len(p.peers))
+	for sender := range heights {
+		heights[sender] = p.chains.GetLockedHead(sender, lockedBy).Height
+	}
+	return heights
 }
 
 // HandleReply records peer's heights, together with those of this member, which is the q-th of the poll.
@@ -116,6 +130,7 @@ func (p *Poll) HandleAnnouncement(peer int, announcement *wire.Heads) {
 	}
 	age := time.Duration(max(0, now.Time.Latest-announcement.SentAt))
 	implied := request{expiresAt: now.Counter - age + maxLag, sentAt: min(announcement.SentAt, now.Time.Earliest)}
+	implied.lockedBy = min(announcement.SentAt, now.Time.Latest)
 	if implied.expiresAt > max(poll.latest.expiresAt, poll.reached.expiresAt) && age+announcementPeriod < maxLag*pollIntervalPercent/100 {
 		poll.latest = implied
 		p.recordHeights(poll, func(sender int) uint64 { return announcement.Heights[sender] + announcement.CertifiedCounts[sender] })
@@ -123,7 +138,8 @@ func (p *Poll) HandleAnnouncement(peer int, announcement *wire.Heads) {
 }
 
 func (p *Poll) recordHeights(poll *peerPoll, getPeerHeight func(sender int) uint64) {
-	poll.heights, poll.isCertified = listHeights(p.chains, len(p.peers), false), false
+	poll.heights, poll.isCertified = p.listLockedHeights(poll.latest.lockedBy), false
+	poll.repeatAt = p.member.Now.Counter + getRepeatInterval(p.member.Roster)
 	for sender, height := range poll.heights {
 		poll.heights[sender] = max(height, getPeerHeight(sender))
 	}
@@ -182,6 +198,7 @@ func (p *Poll) Tick() {
 	if !p.member.IsYieldingToRound() {
 		p.sendDemandedRequests()
 		p.sendPeriodicRequests()
+		p.repeatRequests()
 	}
 }
 
@@ -227,7 +244,27 @@ func (p *Poll) sendRequestsInTurn(nextIndex *int, maxCount int, isDue func(poll 
 
 func (p *Poll) sendRequest(peer int) {
 	poll, now := &p.peers[peer], p.member.Now
-	poll.latest = request{expiresAt: now.Counter + ComputeMaxLag(p.member.Roster), sentAt: now.Time.Earliest}
+	poll.latest = request{expiresAt: now.Counter + ComputeMaxLag(p.member.Roster), sentAt: now.Time.Earliest, lockedBy: now.Time.Latest}
 	poll.heights = nil
-	p.member.Send(peer, &wire.ProgressRequest{Nonce: p.computeNonce(poll)})
+	p.sendLatestRequest(peer)
+}
+
+func (p *Poll) sendLatestRequest(peer int) {
+	poll := &p.peers[peer]
+	p.member.Send(peer, &wire.ProgressRequest{Nonce: p.computeNonce(poll), LockedBy: poll.latest.lockedBy})
+}
+
+// repeatRequests asks again the peers whose replies the disk has not reached for some time.
+func (p *Poll) repeatRequests() {
+	now, burst := p.member.Now.Counter, time.Duration(len(p.peers))*demandInterval
+	for offset, firstIndex := 0, p.nextRepeatIndex; offset < len(p.order); offset++ {
+		index := (firstIndex + offset) % len(p.order)
+		if poll := &p.peers[p.order[index]]; poll.heights != nil && now >= poll.repeatAt {
+			if !p.demandRate.TryCharge(now, demandInterval, burst) {
+				return
+			}
+			poll.repeatAt, p.nextRepeatIndex = now+getRepeatInterval(p.member.Roster), index+1
+			p.sendLatestRequest(p.order[index])
+		}
+	}
 }

@@ -1,6 +1,7 @@
 package catchup
 
 import (
+	"slices"
 	"time"
 
 	"github.com/hillcrest-clearing/quorate/internal/broadcast/chain"
@@ -141,6 +142,7 @@ func (s *Supplier) serveFetch(read Read) {
 		s.supplyCertified(read.Peer, read.Fetch)
 		return
 	}
+	s.pushLocks(read.Peer, read.Fetch)
 	s.hasWaitingFetch[read.Peer] = true
 	s.queue.chargeBytes(read.Peer, getSizeLimit(read.Fetch))
 	s.writes.RunAfterSync(func() {
@@ -158,25 +160,51 @@ func (s *Supplier) lacksDeliveredLinks(fetch *wire.Fetch) bool {
 	return false
 }
 
-// supplyCertified answers fetch with certified links. A peer above its rate gets no reply, and asks another member.
+// supplyCertified answers fetch with held links and locks. A peer above its rate gets no reply, and asks another member.
 func (s *Supplier) supplyCertified(peer int, fetch *wire.Fetch) {
+	if supply := s.tryBuildSupply(peer, fetch); supply != nil {
+		s.member.Send(peer, supply)
+	}
+}
+
+// pushLocks adds the locks that a reply from the disk omits. Under load a peer always lacks some delivered link.
+func (s *Supplier) pushLocks(peer int, fetch *wire.Fetch) {
+	heights := slices.Clone(fetch.Heights)
+	for sender, height := range heights {
+		if height < s.chains.GetDeliveredHeight(sender) {
+			heights[sender] = wire.SkipSender
+		}
+	}
+	supply := s.tryBuildSupply(peer, &wire.Fetch{Purpose: wire.PurposePush, SizeShift: fetch.SizeShift, Heights: heights})
+	if supply != nil && len(supply.Locks) > 0 && fetch.Purpose == wire.PurposeCatchUp {
+		s.member.Send(peer, supply)
+	}
+}
+
+// tryBuildSupply returns nil if peer is above its rate.
+func (s *Supplier) tryBuildSupply(peer int, fetch *wire.Fetch) *wire.Supply {
 	rate, now := &s.certifiedRates[peer], s.member.Now.Counter
 	if rate.GetDebt(now) > certifiedBurst {
-		return
+		return nil
 	}
 	supply, size := &wire.Supply{Purpose: fetch.Purpose}, int64(0)
 	for sender, height := range fetch.Heights {
 		for _, link := range s.Stored.GetCertified(sender) {
-			if link.Ready.Height > height && !supply.HasMore {
-				supply.Deliveries = append(supply.Deliveries, link)
-				size += chain.EstimateSize(link)
-				supply.HasMore = link.Certificate != nil && size > getSizeLimit(fetch)/2
+			if link.Ready.Height <= height || supply.HasMore {
+				continue
 			}
+			if link.Ready.Height <= s.chains.GetDeliveredHeight(sender) {
+				supply.Deliveries = append(supply.Deliveries, link)
+			} else {
+				supply.Locks = append(supply.Locks, link)
+			}
+			size += chain.EstimateSize(link)
+			supply.HasMore = link.Certificate != nil && size > getSizeLimit(fetch)/2
 		}
 	}
 	rate.Charge(now, ratelimit.ComputeCost(size*int64(len(s.certifiedRates)), certifiedBytesPerSecond))
 	s.queue.chargeBytes(peer, size)
-	s.member.Send(peer, supply)
+	return supply
 }
 
 // TakeReads returns and clears the fetches that the disk must answer.

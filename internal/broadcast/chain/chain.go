@@ -10,24 +10,24 @@ import (
 	"github.com/hillcrest-clearing/quorate/internal/wire"
 )
 
-// The window of one sender, above its certified head. Its size in bytes is in the roster.
-// Implicit confirmation rests on these values, so they are part of the format.
+// The window of one sender, above its delivered head. Its size in bytes is in the roster.
+// The implicit confirmation of a three-phase epoch rests on these values, so they are part of the format.
 const (
-	// MaxBatchCount bounds a sender's undelivered batches, and a voter's echo locks.
+	// MaxBatchCount bounds a sender's undelivered batches.
 	MaxBatchCount = MaxLength / 2
-	// MaxLength bounds a chain of uncertified links. The links beyond
+	// MaxLength bounds a chain of locks. The links beyond
 	// MaxBatchCount are for opening entries, so a full window cannot block a restart.
 	MaxLength = wire.MaxChainLength
 )
 
-// BulkBatchSize is the payload size from which a batch's two signatures are a
+// BulkBatchSize is the payload size from which a batch's signature is a
 // negligible part of its cost, so that it need not wait to grow.
 const BulkBatchSize = 32 << 10
 
 // OpeningInterval is the time in which voters echo one new opening entry of a sender, after a burst.
 const OpeningInterval = 250 * time.Millisecond
 
-// FitsWindow reports whether a voter may hold links above its certified head.
+// FitsWindow reports whether a voter may hold links above its delivered head.
 func FitsWindow(roster *evidence.Roster, links []*evidence.Link) bool {
 	isBatch := func(link *evidence.Link) bool { return link.GetBatch() != nil }
 	return len(links) <= MaxLength && SumPayloadSizes(links) <= roster.Limits.WindowBytes &&
@@ -72,10 +72,10 @@ func EstimateSize(link evidence.Delivery) int64 {
 	return size
 }
 
-// SelectPrefix returns the shortest prefix of links whose EstimateSize reaches maxSize, or all of them.
+// SelectPrefix returns the shortest prefix of links that ends with a certificate and whose EstimateSize reaches maxSize, or all.
 func SelectPrefix(links []evidence.Delivery, maxSize int64) []evidence.Delivery {
 	for index, link := range links {
-		if maxSize -= EstimateSize(link); maxSize <= 0 {
+		if maxSize -= EstimateSize(link); maxSize <= 0 && link.Certificate != nil {
 			return links[:index+1]
 		}
 	}
@@ -104,6 +104,11 @@ func FindLink(links []*evidence.Link, digest evidence.Digest) *evidence.Link {
 	return nil
 }
 
+// IsChild reports whether link is a valid successor of parent.
+func IsChild(link, parent *evidence.Link) bool {
+	return link.Ready.Sender == parent.Ready.Sender && link.Extends(parent.GetHead())
+}
+
 // GetTip returns the last ready entry of links, which is not empty.
 func GetTip(links []*evidence.Link) *evidence.Ready { return links[len(links)-1].Ready }
 
@@ -113,18 +118,6 @@ func ComputeHead(head evidence.Head, links []*evidence.Link) evidence.Head {
 		return head
 	}
 	return links[len(links)-1].GetHead()
-}
-
-// IsHigher orders chains by their tips: by incarnation, then by height. An empty chain is the lowest.
-func IsHigher(links, other []*evidence.Link) bool {
-	if len(links) == 0 || len(other) == 0 {
-		return len(links) > 0
-	}
-	tip, otherTip := GetTip(links), GetTip(other)
-	if tip.Incarnation != otherTip.Incarnation {
-		return tip.Incarnation > otherTip.Incarnation
-	}
-	return tip.Height > otherTip.Height
 }
 
 // WrapLinks returns links as deliveries without certificates.

@@ -9,8 +9,7 @@ import (
 // itemSize approximates the memory of an entry without its payload, and of a waiting action.
 const itemSize = 512
 
-// Write is stored with one sync. Releases of locks are not written: a released lock
-// that returns after a restart is safe, and the same certificate releases it again.
+// Write is stored with one sync.
 type Write struct {
 	durable.Write
 	// Dropped are this member's batches that will never be delivered, once Deliveries is stored.

@@ -194,6 +194,9 @@ func (m *Member) IsYieldingToRound() bool { return m.Now.IsHostBusy && m.Now.IsR
 // theirs a round later, so a delay shows no fault. If all members reacted to it, their n² messages would cause the next lapse.
 func (m *Member) IsRecovering() bool { return m.Now.Counter < m.recoveringUntil }
 
+// GetFinishingTimeout returns the time after which any member may have a lock echoed again. Its privileged proposers have finished by then.
+func (m *Member) GetFinishingTimeout() time.Duration { return 2 * m.RelayTimeout }
+
 // GetReplyTimeout returns the time after which a peer's direct reply is late. No relay can raise it.
 func (m *Member) GetReplyTimeout() time.Duration {
 	return min(max(m.Timing.MinTimeout, 6*m.Now.RoundTrip), m.Roster.Limits.BlockLifetime)

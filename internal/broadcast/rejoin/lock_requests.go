@@ -10,7 +10,7 @@ import (
 	"github.com/hillcrest-clearing/quorate/internal/wire"
 )
 
-// maxLockRequestsPerPeer bounds the requests that one pass sends to one peer, and those of one peer that wait for a load.
+// maxLockRequestsPerPeer bounds the requests that one pass sends to one peer.
 const maxLockRequestsPerPeer = 8
 
 // lockRequests paces the requests for locked chains. Most peers report the same tips, and a chain can have
@@ -88,10 +88,10 @@ func (l *lockRequests) requestMissingLocks(answers []*answer, isWindowOpen bool)
 			if len(summary.Tips) == 0 {
 				continue
 			}
-			tip, height := getFirstTip(summary), l.ports.GetHead(summary.Sender).Height
+			tip, height := getFirstTip(summary), l.ports.GetFinalHeight(summary.Sender)
 			reporterCounts[tip]++
 			if requestCount < maxLockRequestsPerPeer && summary.Height <= height {
-				linkCount := int64(min(summary.Tips[0].Height-summary.Height, wire.MaxChainLength))
+				linkCount := int64(min(summary.Tips[len(summary.Tips)-1].Height-summary.Height, wire.MaxChainLength))
 				maxBytes := min(linkCount*evidence.MaxPayloadSize, l.member.Roster.Limits.WindowBytes)
 				missing = append(missing, missingLock{peer: peer, tip: tip, maxBytes: maxBytes})
 				requestCount++
@@ -204,7 +204,7 @@ func (l *lockRequests) requestLock(lock missingLock, reporterCount int) {
 	}
 	state.pendingPeers, state.nonceByPeer[lock.peer] = append(state.pendingPeers, lock.peer), l.nonce
 	l.byTip[lock.tip] = state
-	member.Send(lock.peer, &wire.LockRequest{Nonce: l.nonce, Sender: lock.tip.sender, Tip: lock.tip.digest})
+	member.Send(lock.peer, &wire.LockRequest{Nonce: l.nonce, Sender: lock.tip.sender})
 }
 
 // recordReply allows two further requests for the tip that peer was asked for. If the peers have

@@ -16,13 +16,14 @@ import (
 
 // Ports are the other roles that a Rejoin uses.
 type Ports struct {
-	// GetHead returns the certified head of sender.
-	GetHead func(sender int) evidence.Head
-	// MergeSummary merges and removes what it can verify of summary, and reports whether that was all.
+	// GetHead returns the end of sender's locked chain, and GetFinalHeight the height that a wire.Summary states.
+	GetHead        func(sender int) evidence.Head
+	GetFinalHeight func(sender int) uint64
+	// MergeSummary removes what this member has merged of summary, and reports whether that was all.
 	MergeSummary func(summary *wire.SenderSummary) bool
 	AbsorbLinks  func(links []evidence.Delivery) bool
-	// IsContradicted reports whether links prove that the ready entry of sender with the digest tip can never be certified.
-	IsContradicted func(sender int, tip evidence.Digest, links []*evidence.Link) bool
+	// IsContradicted reports whether links prove that tip of sender is outranked or excluded here.
+	IsContradicted func(sender int, tip wire.Tip, links []*evidence.Link) bool
 	// FetchCertified has the links up to heights, which is indexed by sender, fetched from peer.
 	FetchCertified func(peer int, heights []uint64)
 	// MeasureLinks has Member.GetLinks updated, unless it is recent.
@@ -231,7 +232,7 @@ func (r *Rejoin) HandleAnswer(peer int, message *wire.Answer) {
 }
 
 // HandleLockReply replaces a part of peer's answer by a later state of the same process. Of a reply
-// to an earlier query it keeps only the chain, whose links prove themselves and count once a timely answer names their tip.
+// to an earlier query it keeps only the chain, whose links prove themselves.
 func (r *Rejoin) HandleLockReply(peer int, reply *wire.LockReply) {
 	if r.answers == nil {
 		return
@@ -240,49 +241,23 @@ func (r *Rejoin) HandleLockReply(peer int, reply *wire.LockReply) {
 	answer := r.answers[peer]
 	if reply.Nonce != r.nonce || answer == nil || reply.ProcessID != answer.processID {
 		r.requests.recordReply(peer, &wire.SenderSummary{Sender: reply.Sender, Summary: reply.Summary})
-		r.mergeSuppliedChain(reply)
 		return
 	}
 	for index, summary := range answer.summaries {
 		if summary.Sender == reply.Sender {
 			r.requests.recordReply(peer, &summary)
 			answer.summaries[index].Summary = reply.Summary
-			answer.summaries[index].Tips = r.listMissingTips(summary.Tips, reply)
+			answer.summaries[index].Tips = r.listMissingTips(reply)
 		}
 	}
 	r.mergeAnswer(answer)
 	r.tryFinish()
 }
 
-// mergeSuppliedChain merges the summaries that wait for the chain of reply, before its sender can evict that from the pool.
-func (r *Rejoin) mergeSuppliedChain(reply *wire.LockReply) {
-	if len(reply.Chain) == 0 {
-		return
-	}
-	tip := reply.Chain[len(reply.Chain)-1].Ready.Digest
-	compareSender := func(summary wire.SenderSummary, sender int) int { return summary.Sender - sender }
-	for _, answer := range r.answers {
-		if answer == nil {
-			continue
-		}
-		if index, isFound := slices.BinarySearchFunc(answer.summaries, reply.Sender, compareSender); isFound {
-			if summary := &answer.summaries[index]; len(summary.Tips) > 0 && summary.Tips[0].Digest == tip {
-				r.ports.MergeSummary(summary)
-			}
-		}
-	}
-}
-
-// listMissingTips returns the tips of reply that this member must still merge, instead of missing. A reply has one chain, and
-// the pool may have lost an earlier one. So while the peer still locks all of missing, the tips before them stay merged.
-func (r *Rejoin) listMissingTips(missing []wire.Tip, reply *wire.LockReply) []wire.Tip {
-	isReleased := func(tip wire.Tip) bool { return !slices.Contains(reply.Summary.Tips, tip) }
-	if len(missing) == 0 || slices.ContainsFunc(missing, isReleased) {
-		missing = reply.Summary.Tips
-	}
+// listMissingTips returns the tips of reply that its chain does not show to be outranked or excluded.
+func (r *Rejoin) listMissingTips(reply *wire.LockReply) []wire.Tip {
 	links := chain.UnwrapLinks(reply.Chain)
-	isContradicted := func(tip wire.Tip) bool { return r.ports.IsContradicted(reply.Sender, tip.Digest, links) }
-	return slices.DeleteFunc(slices.Clone(missing), isContradicted)
+	return slices.DeleteFunc(slices.Clone(reply.Summary.Tips), func(tip wire.Tip) bool { return r.ports.IsContradicted(reply.Sender, tip, links) })
 }
 
 // MergeAnswers merges what new links have made verifiable. It takes up to n² steps.
@@ -298,7 +273,7 @@ func (r *Rejoin) MergeAnswers() {
 func (r *Rejoin) mergeAnswer(answer *answer) {
 	isReached := true
 	for sender, height := range answer.heights {
-		isReached = isReached && height <= r.ports.GetHead(sender).Height
+		isReached = isReached && height <= r.ports.GetFinalHeight(sender)
 	}
 	if isReached {
 		answer.heights = nil

@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	"github.com/hillcrest-clearing/quorate/evidence"
-	"github.com/hillcrest-clearing/quorate/internal/broadcast/chain"
 	"github.com/hillcrest-clearing/quorate/internal/broadcast/local"
 	"github.com/hillcrest-clearing/quorate/internal/wire"
 )
@@ -20,27 +19,21 @@ type ReporterPorts struct {
 	// GetStartedBy returns a time after which this member has lost no state.
 	GetStartedBy func() evidence.Time
 	Summarize    func(sender int) wire.Summary
-	// ReadChain returns the locks up to tip, or false if they must be loaded first.
-	ReadChain func(sender int, tip evidence.Digest) ([]*evidence.Link, bool)
+	GetLocks     func(sender int) []evidence.Delivery
 }
 
-// Reporter tells rejoining peers, and senders whose entries are refused, what this member has locked.
+// Reporter tells rejoining peers what this member has locked.
 type Reporter struct {
 	member      *local.Member
 	ports       ReporterPorts
 	reportCount int
 	// waitingQueries holds each peer's last query without an answer.
 	waitingQueries map[int]*wire.Query
-	// waitingRequests is indexed by peer. It holds the requests that wait for a load.
-	waitingRequests [][]wire.LockRequest
 }
 
 // NewReporter returns a Reporter without waiting requests.
 func NewReporter(member *local.Member, ports ReporterPorts) *Reporter {
-	return &Reporter{
-		member: member, ports: ports, waitingQueries: map[int]*wire.Query{},
-		waitingRequests: make([][]wire.LockRequest, member.Roster.GetMemberCount()),
-	}
+	return &Reporter{member: member, ports: ports, waitingQueries: map[int]*wire.Query{}}
 }
 
 // HandleQuery answers query now or at a later Tick.
@@ -84,51 +77,11 @@ func (r *Reporter) buildReport() wire.Report {
 	return wire.BuildReport(r.member.Roster.GetMemberCount(), r.ports.Summarize)
 }
 
-// HandleLockRequest answers request now or after a load. It drops it if peer has too many waiting, and an honest peer repeats it.
+// HandleLockRequest answers request with the present locks.
 func (r *Reporter) HandleLockRequest(peer int, request *wire.LockRequest) {
-	if isFromRejoin := (request.Nonce != evidence.Digest{}); !isFromRejoin && request.Sender != peer {
-		return
+	reply := &wire.LockReply{Nonce: request.Nonce, ProcessID: r.member.ProcessID, Sender: request.Sender, Summary: r.ports.Summarize(request.Sender)}
+	if len(reply.Summary.Tips) > 0 {
+		reply.Chain = slices.Clone(r.ports.GetLocks(request.Sender))
 	}
-	if waiting := r.waitingRequests[peer]; len(waiting) == maxLockRequestsPerPeer || slices.Contains(waiting, *request) {
-		return
-	}
-	if reply := r.BuildLockReply(request); reply != nil {
-		r.member.Send(peer, reply)
-	} else {
-		r.waitingRequests[peer] = append(r.waitingRequests[peer], *request)
-	}
-}
-
-// BuildLockReply returns nil if the reply needs a load.
-func (r *Reporter) BuildLockReply(request *wire.LockRequest) *wire.LockReply {
-	tip, reply := request.Tip, &wire.LockReply{
-		Nonce: request.Nonce, ProcessID: r.member.ProcessID, Sender: request.Sender, Summary: r.ports.Summarize(request.Sender),
-	}
-	if request.Nonce == (evidence.Digest{}) {
-		// A blocked sender keeps asking all voters, and a chain can have megabytes.
-		if tips := reply.Summary.Tips; len(tips) == 1 && tips[0].Digest == tip {
-			return reply
-		}
-		tip = evidence.Digest{}
-	}
-	links, isComplete := r.ports.ReadChain(request.Sender, tip)
-	if !isComplete {
-		return nil
-	}
-	reply.Chain = chain.WrapLinks(links)
-	return reply
-}
-
-// ReplayRequests handles again the requests that waited for the links of sender.
-func (r *Reporter) ReplayRequests(sender int) {
-	for peer, waiting := range r.waitingRequests {
-		r.waitingRequests[peer] = nil
-		for _, request := range waiting {
-			if request.Sender == sender {
-				r.HandleLockRequest(peer, &request)
-			} else {
-				r.waitingRequests[peer] = append(r.waitingRequests[peer], request)
-			}
-		}
-	}
+	r.member.Send(peer, reply)
 }

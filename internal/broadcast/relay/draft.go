@@ -13,38 +13,31 @@ import (
 type class int
 
 const (
-	// stepClass has the links, confirmations, ready entries and opening entries.
+	// stepClass has the confirmations, repeated echoes, attached locks and opening entries.
 	stepClass class = iota
 	smallClass
 	bulkClass
-	// repeatedClass has the bulk batches that have an echo certificate already, from any relay.
-	repeatedClass
 	classCount
 )
 
 // maxEntryCounts bounds the entries of each class that one sender adds in one turn.
-var maxEntryCounts = [classCount]int{stepClass: wire.MaxSubmitEntryCount, smallClass: 4, bulkClass: 1, repeatedClass: 1}
+var maxEntryCounts = [classCount]int{stepClass: 1, smallClass: 4, bulkClass: 1}
 
-func (d *draft) classifyEntry(entry evidence.Entry) class {
+func classifyEntry(entry evidence.Entry) class {
 	switch size := chain.GetPayloadSize(entry); {
 	case size == 0:
 		return stepClass
 	case size < chain.BulkBatchSize:
 		return smallClass
-	case d.isCertified(entry):
-		return repeatedClass
 	}
 	return bulkClass
 }
 
 // estimateBlockSize returns the size that block counts against the limit of a draft.
 func estimateBlockSize(block *wire.Block) int64 {
-	size := int64(len(block.Entries)*entrySize + len(block.Confirmations)*confirmationSize)
-	for _, entry := range block.Entries {
-		size += chain.GetPayloadSize(entry)
-	}
+	size := int64(len(block.Proposed)*entrySize+(block.CountItems()-len(block.Proposed))*confirmationSize) + chain.SumPayloadSizes(block.Proposed)
 	var counted certificateSet
-	return size + counted.estimateAddedSize(block.Links)
+	return size + counted.estimateAddedSize(block.Locks)
 }
 
 // certificateSet has the certificates of a block's links. The links that one lost block has left behind share them.
@@ -53,11 +46,9 @@ type certificateSet []evidence.Digest
 // estimateAddedSize adds the certificates of links, and returns the size by which links lengthen the block.
 func (s *certificateSet) estimateAddedSize(links []evidence.Delivery) (size int64) {
 	for _, link := range links {
-		size += chain.GetPayloadSize(link.Subject) + 2*entrySize
-		for _, certificate := range [...]*evidence.Certificate{link.Echo, link.Certificate} {
-			if certificate != nil && !slices.Contains(*s, certificate.Digest) {
-				*s, size = append(*s, certificate.Digest), size+int64(certificate.EstimateSize())
-			}
+		size += chain.GetPayloadSize(link.Subject) + entrySize
+		if certificate := link.Certificate; certificate != nil && !slices.Contains(*s, certificate.Digest) {
+			*s, size = append(*s, certificate.Digest), size+int64(certificate.EstimateSize())
 		}
 	}
 	return size
@@ -65,21 +56,23 @@ func (s *certificateSet) estimateAddedSize(links []evidence.Delivery) (size int6
 
 // draft is the next block while the relay fills it.
 type draft struct {
-	entries   []evidence.Entry
-	confirmed []int
-	links     []evidence.Delivery
-	// certificates are those of links.
+	wire.Items
+	locks []evidence.Delivery
+	// certificates are those of locks.
 	certificates certificateSet
 	// remainingBytes is the unused part of the limit. The last item of each class may make it negative.
 	remainingBytes int64
 	// isDeferred is true if a debt has kept the draft empty.
 	isDeferred bool
-	// accept reports whether an entry may enter the block, and isCertified whether it has a certificate.
-	accept, isCertified func(evidence.Entry) bool
+	// linkEntry adds the link of an entry if it can. It returns false if the entry must wait for a later block.
+	linkEntry func(entry evidence.Entry) (isHandled bool)
+	// addStep adds the items that a sender's locks need.
+	addStep func(sender int)
 }
 
+// isFull leaves room for the two items of a step.
 func (d *draft) isFull() bool {
-	return d.remainingBytes <= 0 || len(d.entries)+len(d.confirmed) == evidence.MaxBlockEntryCount
+	return d.remainingBytes <= 0 || d.CountItems()+2 > wire.MaxBlockItemCount
 }
 
 // fill moves items from source.
@@ -88,8 +81,8 @@ func (d *draft) fill(source *queue) {
 	d.takeClass(source, stepClass)
 	d.takeShare(source, smallClass, limit)
 	d.takeShare(source, bulkClass, limit/2)
-	d.remainingBytes = 0
-	d.takeShare(source, repeatedClass, minBlockBytes)
+	// A child directly follows its parent.
+	slices.SortStableFunc(d.Proposed, func(left, right *evidence.Link) int { return left.Ready.Sender - right.Ready.Sender })
 }
 
 // takeShare gives a class at least one item, so that none waits for ever. The cycle of every other item waits for that one,
@@ -97,7 +90,7 @@ func (d *draft) fill(source *queue) {
 func (d *draft) takeShare(source *queue, taken class, share int64) {
 	debt := &source.debts[taken]
 	if *debt = max(0, *debt-share); *debt > 0 {
-		if len(d.entries)+len(d.confirmed) == 0 {
+		if d.CountItems() == 0 {
 			*debt, d.isDeferred = 0, true
 		}
 		return
@@ -122,31 +115,33 @@ func (d *draft) takeClass(source *queue, taken class) bool {
 	return source.itemCount < countBefore
 }
 
-// takeTurn moves sender's items of one class. It discards the entries that the draft does not accept.
+// takeTurn moves sender's step, or its next entries if they are of one class. Small batches may follow a large one.
 func (d *draft) takeTurn(source *queue, sender int, taken class) {
-	queued, remainingCount := &source.senders[sender], maxEntryCounts[taken]
-	if taken == stepClass && queued.isConfirmationDue {
-		d.confirmed, queued.isConfirmationDue = append(d.confirmed, sender), false
-		d.remainingBytes -= confirmationSize
-		source.itemCount--
+	queued, countBefore := &source.senders[sender], d.CountItems()
+	if taken == stepClass && queued.isStepDue {
+		queued.isStepDue, source.itemCount = false, source.itemCount-1
+		d.addStep(sender)
+		d.remainingBytes -= int64(d.CountItems()-countBefore) * confirmationSize
 	}
-	queued.entries = slices.DeleteFunc(queued.entries, func(entry evidence.Entry) bool {
-		if remainingCount == 0 || d.isFull() || d.classifyEntry(entry) != taken {
-			return false
-		}
-		size := chain.GetPayloadSize(entry)
-		queued.bytes -= size
-		source.bytes -= size
-		source.itemCount--
-		if d.accept(entry) {
-			d.entries = append(d.entries, entry)
-			d.remainingBytes -= entrySize + size
-			remainingCount--
-		}
-		return true
-	})
 	if taken == stepClass {
-		d.remainingBytes -= d.certificates.estimateAddedSize(queued.links)
-		d.links, queued.links = append(d.links, queued.links...), nil
+		d.remainingBytes -= d.certificates.estimateAddedSize(queued.locks)
+		d.locks, queued.locks = append(d.locks, queued.locks...), nil
 	}
+	if d.takeEntries(source, sender, taken) && taken == bulkClass {
+		d.takeEntries(source, sender, smallClass)
+	}
+}
+
+func (d *draft) takeEntries(source *queue, sender int, taken class) (hasLinked bool) {
+	queued, countBefore := &source.senders[sender], len(d.Proposed)
+	for len(queued.entries) > 0 && len(d.Proposed)-countBefore < maxEntryCounts[taken] && !d.isFull() {
+		entry, previousCount := queued.entries[0], len(d.Proposed)
+		if classifyEntry(entry) != taken || !d.linkEntry(entry) {
+			break
+		}
+		if source.removeFirstEntry(sender); len(d.Proposed) > previousCount {
+			d.remainingBytes -= entrySize + chain.GetPayloadSize(entry)
+		}
+	}
+	return len(d.Proposed) > countBefore
 }

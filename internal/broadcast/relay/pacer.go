@@ -23,7 +23,7 @@ type pacer struct {
 	member *local.Member
 	// pausedUntil lets the senders' entries arrive before the first block of a term, or before a block of bulk data alone.
 	pausedUntil, lastBlockAt time.Duration
-	// blockRate allows one block in each MinCycleTime, and the three of a lone bulletin at once.
+	// blockRate allows one block in each MinCycleTime, and the two of a lone bulletin at once, with one to spare.
 	blockRate ratelimit.Bucket
 	// quorumTime is the recent time from a block to its q-th vote.
 	quorumTime time.Duration

@@ -1,6 +1,7 @@
 package relay
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -24,15 +25,23 @@ const (
 
 // submissions holds what one sender has waiting for a block.
 type submissions struct {
+	// entries are in chain order.
 	entries []evidence.Entry
 	bytes   int64
-	// links are those that the voters may lack.
-	links             []evidence.Delivery
-	isConfirmationDue bool
-	// confirmsDelivered is true if the confirmation is due although this member has delivered the head.
-	confirmsDelivered bool
-	// confirmedHeight is the height of the link to confirm, or 0 for the head.
-	confirmedHeight uint64
+	// locks are links that the voters may lack.
+	locks []evidence.Delivery
+	// isStepDue is true if the next block has the step that a lock of the sender needs: its confirmation, or another echo.
+	isStepDue bool
+	// needsRepetition is true if voters have rejected such a step, so that they may have echoed a rival.
+	needsRepetition bool
+	// hasForeignLock is true if a lock has come from another relay since the last step.
+	hasForeignLock bool
+	// observed is nil, or the confirmation by another relay that this one repeats although it has delivered the link.
+	observed *wire.Confirmation
+	// stepHeight is the height of the lock, or 0 for the last.
+	stepHeight uint64
+	// failedHead is that of the last fresh link that voters have rejected.
+	failedHead evidence.Head
 }
 
 // queue holds the submissions of all senders, and gives each a fair part of every block.
@@ -41,7 +50,7 @@ type queue struct {
 	// senders, byteRates and repeatRates are indexed by sender.
 	senders                []submissions
 	byteRates, repeatRates []ratelimit.Bucket
-	// itemCount counts the entries and confirmations of senders, and bytes their payloads.
+	// itemCount counts the entries and steps of senders, and bytes their payloads.
 	itemCount int
 	bytes     int64
 	// nextSenders is indexed by class. It rotates, so that senders take turns in full blocks.
@@ -73,32 +82,57 @@ func (q *queue) isRepeating(sender int) bool {
 func (q *queue) addEntry(entry evidence.Entry) {
 	header, size, roster := entry.GetHeader(), chain.GetPayloadSize(entry), q.member.Roster
 	sender := &q.senders[header.Sender]
+	if _, isOpening := entry.(*evidence.Opening); isOpening {
+		// The link of an earlier entry would exclude the opening entry.
+		for len(sender.entries) > 0 {
+			q.removeFirstEntry(header.Sender)
+		}
+	}
 	isFull := len(sender.entries) >= wire.MaxSubmitEntryCount || sender.bytes+size > roster.Limits.WindowBytes
 	isSame := func(queued evidence.Entry) bool { return queued.GetHeader().Digest == header.Digest }
 	if isFull || slices.ContainsFunc(sender.entries, isSame) ||
 		!q.byteRates[header.Sender].TryCharge(q.member.Now.Counter, chain.ComputeByteCost(roster, size), 2*chain.ComputeByteBurst(roster)) {
 		return
 	}
-	sender.entries = append(sender.entries, entry)
+	index, _ := slices.BinarySearchFunc(sender.entries, entry, compareEntries)
+	sender.entries = slices.Insert(sender.entries, index, entry)
 	sender.bytes += size
 	q.itemCount++
 	q.bytes += size
 }
 
-func (q *queue) addConfirmation(sender int) {
-	if !q.senders[sender].isConfirmationDue {
-		q.senders[sender].isConfirmationDue = true
+// compareEntries orders the entries of one sender as its chain would.
+func compareEntries(left, right evidence.Entry) int {
+	getSequence := func(entry evidence.Entry) uint64 {
+		if batch, isBatch := entry.(*evidence.Batch); isBatch {
+			return batch.FirstSequence
+		}
+		return 0
+	}
+	return cmp.Or(cmp.Compare(left.GetHeader().Incarnation, right.GetHeader().Incarnation), cmp.Compare(getSequence(left), getSequence(right)))
+}
+
+func (q *queue) removeFirstEntry(sender int) {
+	queued := &q.senders[sender]
+	size := chain.GetPayloadSize(queued.entries[0])
+	queued.entries, queued.bytes = slices.Delete(queued.entries, 0, 1), queued.bytes-size
+	q.itemCount, q.bytes = q.itemCount-1, q.bytes-size
+}
+
+func (q *queue) addStep(sender int) {
+	if !q.senders[sender].isStepDue {
+		q.senders[sender].isStepDue = true
 		q.itemCount++
 	}
 }
 
-// tryAddLinks attaches the start of links to sender's next entries, and reports whether sender's rate allowed that.
+// tryAddLinks attaches the start of links to sender's next item, and reports whether sender's rate allowed that.
 func (q *queue) tryAddLinks(sender int, links []evidence.Delivery) bool {
 	links = chain.SelectPrefix(links, maxLinkBytes)
 	if !q.tryChargeRepeat(sender, linkTime, chain.SumPayloadSizes(chain.UnwrapLinks(links))) {
 		return false
 	}
-	q.senders[sender].links = links
+	q.senders[sender].locks = slices.Clone(links)
 	return true
 }
 

@@ -1,4 +1,4 @@
-// Package relay packs entries and confirmations into blocks, and votes into certificates.
+// Package relay links entries, packs the links and their confirmations into blocks, and votes into certificates.
 package relay
 
 import (
@@ -8,8 +8,6 @@ import (
 	"github.com/hillcrest-clearing/quorate/evidence"
 	"github.com/hillcrest-clearing/quorate/internal/broadcast/chain"
 	"github.com/hillcrest-clearing/quorate/internal/broadcast/local"
-	"github.com/hillcrest-clearing/quorate/internal/broadcast/pool"
-	"github.com/hillcrest-clearing/quorate/internal/durable"
 	"github.com/hillcrest-clearing/quorate/internal/wire"
 )
 
@@ -20,22 +18,22 @@ const invalidVotePenalty = time.Minute
 type Chains interface {
 	GetHead(sender int) evidence.Head
 	GetCertified(sender int) []evidence.Delivery
-	FindChain(sender int, digest evidence.Digest) ([]*evidence.Link, bool)
-	AddEntry(entry evidence.Entry) *pool.Candidate
 }
 
 // Voter is this member as a voter.
 type Voter interface {
-	CanVote(expiry evidence.Time) bool
-	AcceptEntry(entry evidence.Entry) bool
-	CastVote(block *wire.Block, vote evidence.Vote)
+	CanVote(round evidence.Time) bool
+	CanPropose(sender int) bool
+	AdmitsEntry(entry evidence.Entry) bool
+	BuildConfirmation(sender, index int, round evidence.Time) (confirmation wire.Confirmation, isAcceptable bool)
 }
 
 // Ports are the other roles that a Relay uses.
 type Ports struct {
-	Chains      Chains
-	Voter       Voter
-	Pool        *pool.Pool
+	Chains Chains
+	Voter  Voter
+	// HandleBlock passes this member its own block.
+	HandleBlock func(block *wire.Block)
 	AbsorbLinks func(links []evidence.Delivery) bool
 	IsExposed   func(member int) bool
 }
@@ -49,10 +47,11 @@ type Relay struct {
 	// early holds the submissions that arrive while this member is the successor, since others may start its term first.
 	queue, early queue
 	pacer        pacer
+	arrivals     arrivalPredictor
+	// idleUntil follows a draft in which all queued entries had to wait. Any event that can end their wait resets it.
+	idleUntil time.Duration
 	// tallies are the blocks that still gather votes, oldest first.
 	tallies []*tally
-	// hasLinkRequest is indexed by sender. It is true if the last draft has caused a LinkRequest.
-	hasLinkRequest []bool
 	// ignoredUntil is indexed by voter.
 	ignoredUntil []time.Duration
 	unverified   []*evidence.Certificate
@@ -61,13 +60,12 @@ type Relay struct {
 	deadline time.Duration
 	// observed are the last two blocks of other group relays, oldest first.
 	observed [2]observedBlock
-	// postponed are the senders whose retry has exceeded their budget. Their heads are confirmed again at postponedUntil,
-	// since no sender repeats a link that is certified.
+	// postponed are the senders whose retry has exceeded their budget. Their locks are confirmed again at postponedUntil.
 	postponed      []int
 	postponedUntil time.Duration
 
-	// BlockCount counts the blocks that this member has sent.
-	BlockCount uint64
+	// BlockCount counts the blocks that this member has sent, and MissCount those whose stamps have ended too early.
+	BlockCount, MissCount uint64
 }
 
 // New returns a Relay that is not the group's.
@@ -76,7 +74,7 @@ func New(member *local.Member, ports Ports) *Relay {
 	return &Relay{
 		member: member, ports: ports, queue: newQueue(member), early: newQueue(member),
 		pacer:        pacer{member: member, byteLimit: initialBlockBytes, sideRelayUntil: make([]time.Duration, memberCount)},
-		ignoredUntil: make([]time.Duration, memberCount), hasLinkRequest: make([]bool, memberCount), deadline: local.Never,
+		ignoredUntil: make([]time.Duration, memberCount), arrivals: arrivalPredictor{member: member}, deadline: local.Never,
 	}
 }
 
@@ -97,7 +95,7 @@ func (r *Relay) StartTerm(isGroupRelay bool) {
 		r.postponed = nil
 	}
 	r.early.discardAll()
-	r.isGroupRelay = isGroupRelay
+	r.isGroupRelay, r.idleUntil = isGroupRelay, 0
 }
 
 // SetRetiring keeps the group's relay from starting another block while its term ends.
@@ -109,41 +107,47 @@ func (r *Relay) HandleSubmit(sender int, submit *wire.Submit) {
 	if !r.isGroupRelay && sender != r.member.Self {
 		target = &r.early
 	}
-	if len(submit.Links) > 0 && target.tryAddLinks(sender, submit.Links) {
-		r.ports.AbsorbLinks(submit.Links)
+	r.idleUntil = 0
+	if len(submit.Locks) > 0 {
+		r.ports.AbsorbLinks(submit.Locks)
+		if len(r.ports.Chains.GetCertified(sender)) > 0 && !r.hasOpenItem(sender) {
+			target.addStep(sender)
+		}
 	}
 	for _, entry := range submit.Entries {
-		known := r.ports.Pool.FindCandidate(entry.GetHeader().Digest)
-		if known == nil || !known.IsRelayed ||
-			!r.isInFlight(entry) && target.tryChargeRepeat(sender, repeatTime, chain.GetPayloadSize(entry)) {
+		isRepeated := chain.IsObsolete(target.senders[sender].failedHead, entry)
+		if !isRepeated || target.tryChargeRepeat(sender, repeatTime, chain.GetPayloadSize(entry)) {
 			target.addEntry(entry)
 		}
 	}
 }
 
-// QueueConfirmation has the next block confirm sender's head, unless that is delivered.
+// HandleLocked follows a certificate that has locked a link of sender. The voters may lack one that is not this relay's.
+func (r *Relay) HandleLocked(sender int, certificate *evidence.Certificate) {
+	isOwn := certificate.Relay == r.member.Self
+	if !isOwn && !r.isGroupRelay {
+		return
+	}
+	r.QueueConfirmation(sender)
+	if queued := &r.queue.senders[sender]; isOwn {
+		queued.needsRepetition = false
+	} else {
+		queued.hasForeignLock = true
+	}
+}
+
+// QueueConfirmation has the next block confirm sender's last lock, or echo it again, if there is one.
 func (r *Relay) QueueConfirmation(sender int) {
 	if len(r.ports.Chains.GetCertified(sender)) > 0 {
-		r.queue.addConfirmation(sender)
+		r.queue.addStep(sender)
+		r.idleUntil = 0
 	}
 }
 
-// QueueLinkConfirmation is QueueConfirmation for sender's link at height, while that is certified and undelivered.
+// QueueLinkConfirmation is QueueConfirmation for sender's lock at height, while there is one.
 func (r *Relay) QueueLinkConfirmation(sender int, height uint64) {
 	r.QueueConfirmation(sender)
-	r.queue.senders[sender].confirmedHeight = height
-}
-
-// takeConfirmation returns sender's queued confirmation, unless all its certified links are delivered and none is repeated.
-func (r *Relay) takeConfirmation(sender int) (confirmation wire.Confirmation, isDue bool) {
-	certified, queued := r.ports.Chains.GetCertified(sender), &r.queue.senders[sender]
-	index := slices.IndexFunc(certified, func(link evidence.Delivery) bool { return link.Ready.Height == queued.confirmedHeight })
-	isDue = len(certified) > 0 || queued.confirmsDelivered
-	if queued.confirmedHeight, queued.confirmsDelivered = 0, false; index < 0 || index == len(certified)-1 {
-		return wire.Confirmation{Sender: sender, Ready: r.ports.Chains.GetHead(sender).Digest}, isDue
-	}
-	r.QueueConfirmation(sender)
-	return wire.Confirmation{Sender: sender, Ready: certified[index].Ready.Digest}, true
+	r.queue.senders[sender].stepHeight = height
 }
 
 // ObserveBlock notes a block of another member, which isFromGroupRelay or relays for itself.
@@ -158,6 +162,7 @@ func (r *Relay) ObserveBlock(block *wire.Block, isFromGroupRelay bool) {
 
 // HandleVote counts the first vote of a voter on a block.
 func (r *Relay) HandleVote(message *wire.Vote) {
+	r.arrivals.recordVote(message)
 	voted, voter := r.findTally(message.BlockDigest), message.Vote.Voter
 	if voted == nil || voted.hasVoted[voter] || r.member.Now.Counter < r.ignoredUntil[voter] {
 		return
@@ -189,6 +194,7 @@ func (r *Relay) HandleVerdict(certificate *evidence.Certificate, invalidVoters [
 		return
 	}
 	verified.sentCount++
+	r.idleUntil = 0
 	r.sendUnsent()
 	r.unsent = certificate
 }
@@ -228,15 +234,11 @@ func (r *Relay) sendUnsent() {
 	}
 }
 
-func (r *Relay) computeExpiry() evidence.Time {
-	return r.member.Now.Time.Earliest.Add(wire.ComputeVotingTime(r.member.Roster))
-}
-
 func (r *Relay) computeBlockTime() time.Duration {
-	if r.queue.itemCount == 0 || r.isRetiring || !r.ports.Voter.CanVote(r.computeExpiry()) {
+	if r.queue.itemCount == 0 || r.isRetiring || !r.ports.Voter.CanVote(r.arrivals.chooseRound(0)) {
 		return local.Never
 	}
-	return r.pacer.computeBlockTime(r.listInFlight(), r.queue.bytes, r.isGroupRelay)
+	return max(r.idleUntil, r.pacer.computeBlockTime(r.listInFlight(), r.queue.bytes, r.isGroupRelay))
 }
 
 // listInFlight returns the blocks of this term after the last one that has a certificate.
@@ -249,10 +251,28 @@ func (r *Relay) listInFlight() []*tally {
 	return r.tallies
 }
 
-func (r *Relay) isInFlight(entry evidence.Entry) bool {
-	return slices.ContainsFunc(r.listInFlight(), func(inFlight *tally) bool {
-		return slices.Contains(inFlight.block.Header.Entries, entry.GetHeader().Digest)
-	})
+// iterateOpenItems yields the sender of each item that may still get a certificate of this member, and whether it is a fresh link.
+func (r *Relay) iterateOpenItems(yield func(sender int, isFresh bool) bool) {
+	lostCount := len(r.tallies) - len(r.listInFlight())
+	for tallyIndex, open := range r.tallies {
+		if open.isOfEarlierTerm || tallyIndex < lostCount && open.quorumAt == 0 {
+			continue
+		}
+		for index, item := range open.items {
+			if (!item.isCertified || open.unverifiedCount > 0) && !yield(item.sender, index < len(open.block.Proposed)) {
+				return
+			}
+		}
+	}
+}
+
+func (r *Relay) hasOpenItem(sender int) bool {
+	for open := range r.iterateOpenItems {
+		if open == sender {
+			return true
+		}
+	}
+	return false
 }
 
 func (r *Relay) findTally(blockDigest evidence.Digest) *tally {
@@ -264,69 +284,31 @@ func (r *Relay) findTally(blockDigest evidence.Digest) *tally {
 	return nil
 }
 
-// sendBlock sends a block of queued items. It has only entries that this member accepts,
-// so a faulty sender cannot fill blocks with entries that no voter would.
+// sendBlock sends a block of queued items, unless all of them are obsolete or must wait.
 func (r *Relay) sendBlock() *wire.Block {
-	member, next := r.member, draft{remainingBytes: r.pacer.byteLimit, accept: r.acceptEntry, isCertified: r.isCertified}
-	clear(r.hasLinkRequest)
-	next.fill(&r.queue)
-	var confirmations []wire.Confirmation
-	for _, sender := range next.confirmed {
-		if confirmation, isDue := r.takeConfirmation(sender); isDue {
-			confirmations = append(confirmations, confirmation)
-		}
-	}
-	if len(next.entries)+len(confirmations) == 0 {
-		if next.isDeferred {
+	member, builder := r.member, newBlockBuilder(r)
+	if builder.fill(&r.queue); builder.CountItems() == 0 {
+		if builder.isDeferred {
 			r.pacer.waitForSubmissions()
+		} else {
+			r.idleUntil = member.Now.Counter + member.Timing.TickInterval/4
 		}
 		return nil
 	}
-	block := wire.NewBlock(member.Roster, member.Self, r.computeExpiry(), next.entries, confirmations...)
-	block.Links, block.Previous, r.unsent = next.links, r.unsent, nil
+	round := builder.round
+	if len(builder.Proposed) == 0 {
+		round = r.arrivals.chooseRound(0)
+	}
+	block := wire.NewBlock(member.Roster, member.Self, round, builder.Items)
+	block.Locks, block.Previous, r.unsent = builder.locks, r.unsent, nil
 	member.Send(local.AllPeers, block)
 	r.BlockCount++
 	r.pacer.recordBlock()
+	r.arrivals.recordBlock(block, estimateBlockSize(block))
 	isOptional := func(sender int) bool { return r.ports.IsExposed(sender) || r.queue.isRepeating(sender) }
 	r.tallies = append(r.tallies, newTally(member, block, isOptional))
-	r.ports.Voter.CastVote(block, evidence.Vote{})
+	r.ports.HandleBlock(block)
 	return block
-}
-
-func (r *Relay) isCertified(entry evidence.Entry) bool {
-	pooled := r.ports.Pool.FindCandidate(entry.GetHeader().Digest)
-	return pooled != nil && pooled.GetCertificate() != nil
-}
-
-// acceptEntry asks the sender for its links, once for each draft, if this member rejects entry for lack of them.
-func (r *Relay) acceptEntry(entry evidence.Entry) bool {
-	pooled, sender := r.ports.Chains.AddEntry(entry), entry.GetHeader().Sender
-	if pooled == nil {
-		return false
-	}
-	if r.ports.Voter.AcceptEntry(entry) {
-		pooled.IsRelayed = true
-		return true
-	}
-	if sender == r.member.Self || r.hasLinkRequest[sender] {
-		return false
-	}
-	if _, isHeld := r.findRequiredChain(entry); !isHeld {
-		r.hasLinkRequest[sender] = true
-		r.member.Send(sender, &wire.LinkRequest{})
-	}
-	return false
-}
-
-// findRequiredChain returns the uncertified links that a voter must hold to accept entry.
-func (r *Relay) findRequiredChain(entry evidence.Entry) (links []*evidence.Link, isHeld bool) {
-	switch entry := entry.(type) {
-	case *evidence.Ready:
-		return r.ports.Chains.FindChain(entry.Sender, entry.Digest)
-	case *evidence.Opening:
-		return r.ports.Chains.FindChain(entry.Sender, entry.Predecessor.Digest)
-	}
-	return nil, true
 }
 
 // runTallies issues the certificates that are due, closes the finished tallies, and sets the deadline for the others.
@@ -335,7 +317,11 @@ func (r *Relay) runTallies() {
 	var closed []*tally
 	r.deadline = local.Never
 	r.tallies = slices.DeleteFunc(r.tallies, func(open *tally) bool {
-		if open.certifyAt <= now {
+		if open.certifyAt <= now && !r.isGroupRelay && open.lacksOwnEcho() {
+			// The faulty members could complete its votes to a hidden certificate, which would outrank this member's next attempt.
+			open.certifyAt = local.Never
+			open.closeAt = min(open.closeAt, now+2*open.getQuorumTime())
+		} else if open.certifyAt <= now {
 			r.unverified = append(r.unverified, open.buildCertificate())
 		}
 		switch {
@@ -348,7 +334,7 @@ func (r *Relay) runTallies() {
 		case open.quorumAt == 0:
 			r.pacer.recordQuorumTime(now-open.sentAt, estimateBlockSize(open.block))
 			if lost := open.block.Previous; lost != nil {
-				// No peer supplies an echo certificate, so the senders that lack it would wait for their own retries.
+				// The voters that lack it would reject its confirmations.
 				r.member.Send(local.AllPeers, &wire.Certificate{Certificate: lost})
 			}
 		}
@@ -358,55 +344,6 @@ func (r *Relay) runTallies() {
 	// Their entries count as in flight until they have left tallies.
 	for _, failed := range closed {
 		r.retryFailedItems(failed)
+		r.idleUntil = 0
 	}
-}
-
-// retryFailedItems queues the items of closed that have no certificate again, with the undelivered links of their senders.
-// A faulty predecessor may have kept those from some voters.
-func (r *Relay) retryFailedItems(closed *tally) {
-	var senders []int
-	for index, item := range closed.items {
-		isRetried := !item.isCertified && r.isGroupRelay && !r.ports.IsExposed(item.sender)
-		if isRetried && r.isItemOutstanding(closed.block, index) && !slices.Contains(senders, item.sender) {
-			senders = append(senders, item.sender)
-		}
-	}
-	for _, sender := range senders {
-		var entries []evidence.Entry
-		var required []*evidence.Link
-		for index, entry := range closed.block.Entries {
-			if closed.items[index].sender == sender && !closed.items[index].isCertified {
-				entries = append(entries, entry)
-				if links, _ := r.findRequiredChain(entry); len(links) > len(required) && !slices.ContainsFunc(links, durable.IsStripped) {
-					required = links
-				}
-			}
-		}
-		links := slices.Concat(r.ports.Chains.GetCertified(sender), chain.WrapLinks(required))
-		if r.queue.tryAddLinks(sender, links) {
-			r.HandleSubmit(sender, &wire.Submit{Entries: entries})
-			r.QueueConfirmation(sender)
-		} else {
-			r.postponeConfirmation(sender)
-		}
-	}
-}
-
-func (r *Relay) postponeConfirmation(sender int) {
-	if len(r.postponed) == 0 {
-		r.postponedUntil = r.member.Now.Counter + linkTime
-	}
-	if !slices.Contains(r.postponed, sender) {
-		r.postponed = append(r.postponed, sender)
-	}
-}
-
-// isItemOutstanding reports whether no other certificate has settled the item of block at index.
-func (r *Relay) isItemOutstanding(block *wire.Block, index int) bool {
-	if index < len(block.Entries) {
-		return r.ports.Pool.FindCandidate(block.Header.Entries[index]) != nil
-	}
-	confirmation := block.Confirmations[index-len(block.Entries)]
-	return r.ports.Chains.GetHead(confirmation.Sender).Digest == confirmation.Ready &&
-		len(r.ports.Chains.GetCertified(confirmation.Sender)) > 0
 }

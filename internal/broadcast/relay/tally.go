@@ -13,8 +13,11 @@ import (
 type tally struct {
 	member *local.Member
 	block  *wire.Block
-	// items is parallel to block.Header.Entries.
+	// items is parallel to the items of block.
 	items []tallyItem
+	// stampEnd is that of the fresh links, and predictedDelay the time from the block's departure until then.
+	stampEnd       evidence.Time
+	predictedDelay time.Duration
 	// quorumAt is when the q-th vote arrived, or 0.
 	sentAt, quorumAt time.Duration
 	// votes are in order of arrival, one for each voter in hasVoted that is not ignored.
@@ -31,7 +34,9 @@ type tally struct {
 type tallyItem struct {
 	sender      int
 	acceptCount int
-	isCertified bool
+	// missingTimelyCount is the number of further accepting votes from before the end of its stamp that a fresh link needs.
+	missingTimelyCount int
+	isCertified        bool
 	// isOptional is true if the item neither delays a certificate nor causes a further one.
 	isOptional bool
 }
@@ -43,12 +48,13 @@ func newTally(member *local.Member, block *wire.Block, isOptional func(sender in
 		member: member, block: block, sentAt: now, hasVoted: make([]bool, member.Roster.GetMemberCount()),
 		certifyAt: local.Never, closeAt: now + member.Timing.RejoinWait,
 	}
-	for _, entry := range block.Entries {
-		started.items = append(started.items, tallyItem{sender: entry.GetHeader().Sender})
+	started.stampEnd = block.Round.Add(member.Roster.Limits.StampWindow)
+	started.predictedDelay = time.Duration(started.stampEnd - member.Now.Time.Earliest)
+	started.items = make([]tallyItem, block.CountItems())
+	for index := range started.items {
+		started.items[index].sender = block.GetSender(index)
 	}
-	for _, confirmation := range block.Confirmations {
-		started.items = append(started.items, tallyItem{sender: confirmation.Sender})
-	}
+	started.resetItems()
 	if slices.ContainsFunc(started.items, func(item tallyItem) bool { return !isOptional(item.sender) }) {
 		for index := range started.items {
 			started.items[index].isOptional = isOptional(started.items[index].sender)
@@ -57,12 +63,34 @@ func newTally(member *local.Member, block *wire.Block, isOptional func(sender in
 	return started
 }
 
+func (t *tally) resetItems() {
+	for index := range t.items {
+		item := &t.items[index]
+		if item.acceptCount, item.missingTimelyCount, item.isCertified = 0, 0, false; index < len(t.block.Proposed) {
+			item.missingTimelyCount = t.member.Roster.GetFaultBound() + 1
+		}
+	}
+}
+
+func (t *tally) isTimely(vote evidence.Vote) bool { return vote.Interval.Latest <= t.stampEnd }
+
+// hasQuorum reports whether item has a quorum, and isCertifiable whether it also has the timely votes that it needs.
+func (t *tally) hasQuorum(item tallyItem) bool {
+	return item.acceptCount >= t.member.Roster.GetQuorumSize()
+}
+
+func (t *tally) isCertifiable(item tallyItem) bool {
+	return t.hasQuorum(item) && item.missingTimelyCount <= 0
+}
+
 func (t *tally) addVote(vote evidence.Vote) {
 	t.hasVoted[vote.Voter] = true
 	t.votes = append(t.votes, vote)
 	for index := range t.items {
 		if vote.Accepts(index) {
-			t.items[index].acceptCount++
+			if t.items[index].acceptCount++; t.isTimely(vote) {
+				t.items[index].missingTimelyCount--
+			}
 		}
 	}
 	if len(t.votes) >= t.member.Roster.GetQuorumSize() {
@@ -73,19 +101,28 @@ func (t *tally) addVote(vote evidence.Vote) {
 	}
 }
 
-// countItems returns how many uncertified items have a quorum, and how many may still get one.
-func (t *tally) countItems() (certifiableCount, undecidedCount int) {
+// countItems returns how many uncertified items have a quorum, and how many may still get one. lateCount of the latter lack only timely votes.
+func (t *tally) countItems() (certifiableCount, undecidedCount, lateCount int) {
 	quorumSize, missingCount := t.member.Roster.GetQuorumSize(), len(t.hasVoted)-len(t.votes)
 	for _, item := range t.items {
 		switch {
 		case item.isCertified || item.isOptional:
-		case item.acceptCount >= quorumSize:
+		case t.isCertifiable(item):
 			certifiableCount++
-		case item.acceptCount+missingCount >= quorumSize:
-			undecidedCount++
+		case item.acceptCount+missingCount >= quorumSize && item.missingTimelyCount <= missingCount:
+			if undecidedCount++; t.hasQuorum(item) {
+				lateCount++
+			}
 		}
 	}
-	return certifiableCount, undecidedCount
+	return certifiableCount, undecidedCount, lateCount
+}
+
+// lacksOwnEcho reports whether an echo of a link of this member has no certificate yet.
+func (t *tally) lacksOwnEcho() bool {
+	return slices.ContainsFunc(t.items[:len(t.block.Proposed)+len(t.block.Repetitions)], func(item tallyItem) bool {
+		return item.sender == t.member.Self && !t.isCertifiable(item)
+	})
 }
 
 // getQuorumTime returns the time that the first q votes took, or a lower bound of what further ones take.
@@ -97,7 +134,12 @@ func (t *tally) getQuorumTime() time.Duration {
 // member must handle each further certificate. The voters time the relay, so it owes them one even if that certifies nothing.
 func (t *tally) scheduleCertificate() {
 	now := t.member.Now.Counter
-	switch certifiableCount, undecidedCount := t.countItems(); {
+	certifiableCount, undecidedCount, lateCount := t.countItems()
+	if lateCount > 0 && lateCount == undecidedCount {
+		// Most voters that held the block in time have voted by now.
+		t.closeAt = min(t.closeAt, now+t.getQuorumTime()/4)
+	}
+	switch {
 	case certifiableCount == 0 && t.sentCount+t.unverifiedCount > 0:
 		if undecidedCount == 0 {
 			t.closeAt = now
@@ -105,7 +147,7 @@ func (t *tally) scheduleCertificate() {
 	case undecidedCount == 0:
 		t.certifyAt = now
 	case certifiableCount == 0:
-		t.certifyAt = min(t.certifyAt, now+2*t.getQuorumTime())
+		t.certifyAt = min(t.certifyAt, now+2*t.getQuorumTime(), t.closeAt)
 	default:
 		t.certifyAt = min(t.certifyAt, now+local.ComputeBackoff(t.getQuorumTime()/4, t.sentCount, local.Never))
 	}
@@ -113,10 +155,9 @@ func (t *tally) scheduleCertificate() {
 
 // buildCertificate returns a certificate of the items that have a quorum and none yet.
 func (t *tally) buildCertificate() *evidence.Certificate {
-	quorumSize := t.member.Roster.GetQuorumSize()
 	var indexes []int
 	for index := range t.items {
-		if item := &t.items[index]; !item.isCertified && item.acceptCount >= quorumSize {
+		if item := &t.items[index]; !item.isCertified && t.isCertifiable(*item) {
 			indexes, item.isCertified = append(indexes, index), true
 		}
 	}
@@ -124,22 +165,27 @@ func (t *tally) buildCertificate() *evidence.Certificate {
 	t.unverifiedCount++
 	t.closeAt = min(t.closeAt, t.member.Now.Counter+2*t.getQuorumTime())
 	t.scheduleCertificate()
-	return t.member.Roster.NewCertificate(t.block.Header, selectVotes(t.votes, indexes, quorumSize))
+	return t.member.Roster.NewCertificate(t.block.Header, t.selectVotes(indexes))
 }
 
-// selectVotes returns, in order of voter, enough of votes to certify the items at
-// indexes: exactly a quorum if that many accept all of them.
-func selectVotes(votes []evidence.Vote, indexes []int, quorumSize int) []evidence.Vote {
-	var complete, partial []evidence.Vote
-	for _, vote := range votes {
-		if !slices.ContainsFunc(indexes, func(index int) bool { return !vote.Accepts(index) }) {
-			complete = append(complete, vote)
-		} else if slices.ContainsFunc(indexes, vote.Accepts) {
+// selectVotes returns, in order of voter, enough votes to certify the items at
+// indexes: exactly a quorum if that many accept all of them, and enough of those are timely.
+func (t *tally) selectVotes(indexes []int) []evidence.Vote {
+	var timely, late, partial []evidence.Vote
+	for _, vote := range t.votes {
+		switch isComplete := !slices.ContainsFunc(indexes, func(index int) bool { return !vote.Accepts(index) }); {
+		case isComplete && t.isTimely(vote):
+			timely = append(timely, vote)
+		case isComplete:
+			late = append(late, vote)
+		case slices.ContainsFunc(indexes, vote.Accepts):
 			partial = append(partial, vote)
 		}
 	}
-	selected := complete[:min(len(complete), quorumSize)]
-	if len(selected) < quorumSize {
+	roster, selected := t.member.Roster, slices.Concat(timely, late)
+	selected = selected[:min(len(selected), roster.GetQuorumSize())]
+	hasFreshLink := len(indexes) > 0 && indexes[0] < len(t.block.Proposed)
+	if len(selected) < roster.GetQuorumSize() || hasFreshLink && len(timely) <= roster.GetFaultBound() {
 		selected = append(selected, partial...)
 	}
 	slices.SortFunc(selected, func(a, b evidence.Vote) int { return a.Voter - b.Voter })
@@ -148,9 +194,7 @@ func selectVotes(votes []evidence.Vote, indexes []int, quorumSize int) []evidenc
 
 // removeVotes starts again without the votes of voters.
 func (t *tally) removeVotes(voters []int) {
-	for index := range t.items {
-		t.items[index].acceptCount, t.items[index].isCertified = 0, false
-	}
+	t.resetItems()
 	votes := t.votes
 	t.votes, t.certifyAt, t.closeAt = nil, local.Never, t.sentAt+t.member.Timing.RejoinWait
 	for _, vote := range votes {

@@ -1,4 +1,4 @@
-// Package sender signs this member's batches, ready entries and opening entries, and submits them until they are delivered.
+// Package sender signs this member's batches and opening entries, and submits them until they are delivered.
 package sender
 
 import (
@@ -9,7 +9,6 @@ import (
 	"github.com/hillcrest-clearing/quorate/internal/broadcast/chain"
 	"github.com/hillcrest-clearing/quorate/internal/broadcast/commit"
 	"github.com/hillcrest-clearing/quorate/internal/broadcast/local"
-	"github.com/hillcrest-clearing/quorate/internal/broadcast/pool"
 	"github.com/hillcrest-clearing/quorate/internal/wire"
 )
 
@@ -17,11 +16,6 @@ import (
 type Chains interface {
 	GetHead(sender int) evidence.Head
 	GetCertified(sender int) []evidence.Delivery
-	GetPromise(sender int) uint64
-	GetLockedChain(sender int) []*evidence.Link
-	FindChain(sender int, digest evidence.Digest) ([]*evidence.Link, bool)
-	AddEntry(entry evidence.Entry) *pool.Candidate
-	AddLink(link *evidence.Link) *pool.Candidate
 }
 
 // Election is told how the relay serves this member.
@@ -36,7 +30,6 @@ type Election interface {
 // Relay is this member as a relay.
 type Relay interface {
 	HandleSubmit(sender int, submit *wire.Submit)
-	QueueConfirmation(sender int)
 }
 
 // Ports are the other roles that a Sender uses.
@@ -44,37 +37,16 @@ type Ports struct {
 	Chains   Chains
 	Election Election
 	Relay    Relay
-	// BuildOwnLockReply returns this member's state for itself, as a voter.
-	BuildOwnLockReply func() *wire.LockReply
 }
 
 // proposal is an undelivered batch or opening entry.
 type proposal struct {
 	subject    evidence.Entry
 	proposedAt time.Duration
-	// notAfter bounds both the time at which the ready entry is signed and the stamp that it names.
-	notAfter evidence.Time
-	// relays are those to which subject was submitted. The voters may not have the echo certificates of others.
-	relays []int
-	// isSubmitted is true if the current relay has been sent the outstanding entry.
+	// isSubmitted is true if the current relay has been sent subject.
 	isSubmitted bool
-	// echo is the first valid echo certificate, and link exists once the ready entry is signed.
-	echo        *evidence.Certificate
-	link        *evidence.Link
-	isCertified bool
-	// isStampLate is true if echo's stamp ends after notAfter.
-	isStampLate bool
-}
-
-// getOutstandingEntry returns the entry that awaits a certificate, or nil.
-func (p *proposal) getOutstandingEntry() evidence.Entry {
-	switch {
-	case p.echo == nil:
-		return p.subject
-	case p.link != nil && !p.isCertified:
-		return p.link.Ready
-	}
-	return nil
+	// wasLocked is true once subject has had a link with an echo certificate.
+	wasLocked bool
 }
 
 // pipeline is the undelivered part of the current incarnation.
@@ -83,9 +55,7 @@ type pipeline struct {
 	opening *evidence.Opening
 	// isOpen is true once opening's delivery is on disk.
 	isOpen bool
-	// links are the uncertified links that the incarnation adopted or signed.
-	links []*evidence.Link
-	// proposals are in chain order: first the certified ones, and then those with a link.
+	// proposals are in chain order.
 	proposals    []*proposal
 	nextSequence uint64
 }
@@ -96,10 +66,8 @@ type Sender struct {
 	writes *commit.Queue
 	ports  Ports
 	pipeline
-	// orphans are batches of earlier incarnations that are neither certified nor dropped yet.
+	// orphans are batches of earlier incarnations that are neither delivered nor dropped yet.
 	orphans []*evidence.Batch
-	// withdrawn are the batches that TakeWithdrawn has yet to return.
-	withdrawn []*evidence.Batch
 	// timed is the proposal whose delivery the election waits for, or nil.
 	timed *proposal
 
@@ -154,8 +122,8 @@ func (s *Sender) InheritFence(isStandby bool, ownedIncarnation uint64) {
 }
 
 // Propose signs and submits a batch of payload, which summary describes. It returns nil
-// if incarnation or the size does not fit the window. Otherwise TakeWithdrawn returns the
-// batch, or a later write has it in either Deliveries or Dropped. notAfter may be NoDeadline.
+// if incarnation or the size does not fit the window. Otherwise a later
+// write has it in either Deliveries or Dropped. notAfter may be NoDeadline.
 func (s *Sender) Propose(incarnation uint64, payload []byte, summary evidence.PayloadSummary, notAfter evidence.Time) *evidence.Batch {
 	if window := s.GetWindow(); window.Incarnation != incarnation || len(payload) > window.MaxSize {
 		return nil
@@ -167,15 +135,18 @@ func (s *Sender) Propose(incarnation uint64, payload []byte, summary evidence.Pa
 		PayloadSummary: summary,
 		Payload:        payload,
 	}
+	if notAfter != NoDeadline {
+		batch.NotAfter = max(notAfter, 1)
+	}
 	s.nextSequence += uint64(summary.Count)
 	s.window.recordBatch(int64(len(payload)))
-	s.startProposal(batch, notAfter)
+	s.startProposal(batch)
 	return batch
 }
 
-func (s *Sender) startProposal(subject evidence.Entry, notAfter evidence.Time) {
+func (s *Sender) startProposal(subject evidence.Entry) {
 	s.member.Roster.SignEntry(subject, s.member.Signer)
-	started := &proposal{subject: subject, proposedAt: s.member.Now.Counter, notAfter: notAfter}
+	started := &proposal{subject: subject, proposedAt: s.member.Now.Counter}
 	s.proposals = append(s.proposals, started)
 	// Bulk data waits for its turn, and an opening entry may be refused, so neither says anything about the relay.
 	if s.timed == nil && s.isOpen && sumFlightBytes(s.proposals) < chain.BulkBatchSize {
@@ -215,104 +186,26 @@ func (s *Sender) HandleIdleRelay(relay int) {
 // HandleLinkRequest follows a relay's rejection of an entry whose chain it lacks.
 func (s *Sender) HandleLinkRequest(relay int) { s.submitter.handleLinkRequest(relay) }
 
-// HandleLockReply examines a voter's state for this member, after a retry has asked for it.
-func (s *Sender) HandleLockReply(reply *wire.LockReply) {
-	if reply.Sender == s.member.Self && s.submitter.attemptCount > 0 {
-		s.opener.handleRefusal(reply, &s.pipeline)
-	}
-}
-
-// HandleCertificate keeps the first echo certificate of each proposal.
-func (s *Sender) HandleCertificate(certificate *evidence.Certificate) {
+// HandleLocked follows a certificate of relay that has locked link, of this member.
+func (s *Sender) HandleLocked(link *evidence.Link, relay int) {
+	head := link.GetHead()
 	for _, pending := range s.proposals {
-		if pending.echo == nil && slices.Contains(pending.relays, certificate.Relay) &&
-			slices.Contains(certificate.Entries, pending.subject.GetHeader().Digest) {
-			if stamp, err := s.member.Roster.ComputeSubjectStamp(certificate, pending.subject); err == nil {
-				pending.echo, pending.isStampLate = certificate, stamp.Latest > pending.notAfter
-				s.recordStep(pending)
-				s.submitter.recordEcho(certificate.Relay)
-			}
-		}
-	}
-	s.commitProposals()
-}
-
-func (s *Sender) commitProposals() {
-	if s.signReadyEntries(); !s.submitter.isHoldingReadyEntries() {
-		s.submitter.submitProposals(false)
-	}
-}
-
-// signReadyEntries signs the only ready entry of each proposal whose predecessors all have theirs,
-// which commits the member to it.
-func (s *Sender) signReadyEntries() {
-	roster, now := s.member.Roster, &s.member.Now
-	if now.HasTime {
-		s.ExpireBatches(now.Time.Latest)
-	}
-	for _, pending := range s.proposals {
-		if pending.link != nil {
+		if pending.wasLocked || head.Opening != s.opening.Digest || !chain.IsObsolete(head, pending.subject) {
 			continue
 		}
-		if pending.echo == nil || pending.notAfter != NoDeadline && !now.HasTime {
-			break
-		}
-		ready := evidence.NewReady(chain.ComputeHead(s.ports.Chains.GetHead(s.member.Self), s.links), pending.subject, pending.echo)
-		roster.SignEntry(ready, s.member.Signer)
-		link, err := roster.NewLink(ready, pending.subject, pending.echo)
-		if err != nil {
-			panic("sender: own link is invalid: " + err.Error())
-		}
-		pending.link, s.links, pending.isSubmitted = link, append(s.links, link), false
-		s.ports.Chains.AddLink(link)
+		pending.wasLocked = true
+		s.recordStep(pending)
+		s.submitter.recordEcho(relay)
 	}
 }
 
-// ExpireBatches withdraws all uncommitted batches if one has a deadline at or before through, or a late stamp. Their
-// sequences have echo locks, so only a new incarnation can use them. through < NoDeadline, and any such value is safe.
-func (s *Sender) ExpireBatches(through evidence.Time) {
-	isUncommitted := func(pending *proposal) bool { return pending.link == nil }
-	isExpired := func(pending *proposal) bool {
-		return isUncommitted(pending) && (pending.notAfter <= through || pending.isStampLate)
-	}
-	if !slices.ContainsFunc(s.proposals, isExpired) {
-		return
-	}
-	for _, pending := range s.proposals[slices.IndexFunc(s.proposals, isUncommitted):] {
-		s.withdrawn = append(s.withdrawn, pending.subject.(*evidence.Batch))
-		if pending == s.timed {
-			s.finishWait()
-		}
-	}
-	s.proposals, s.opener.isRequired = slices.DeleteFunc(s.proposals, isUncommitted), true
-	s.leadTime.recordMiss()
-}
-
-// TakeWithdrawn returns, in order, the batches that ExpireBatches has withdrawn since the last call. They
-// will never be delivered: only the process that proposed a batch signs a ready entry for it.
-func (s *Sender) TakeWithdrawn() (withdrawn []*evidence.Batch) {
-	withdrawn, s.withdrawn = s.withdrawn, nil
-	return withdrawn
-}
-
-// HandleCertified advances past link, a certified link of this member.
-func (s *Sender) HandleCertified(link *evidence.Link) {
+// HandleConfirmed follows the confirmation of a link of this member. Another process's opening entry ends the incarnation.
+func (s *Sender) HandleConfirmed(link *evidence.Link) {
 	s.opener.recordLink(link)
-	if len(s.links) > 0 && s.links[0].Ready.Digest == link.Ready.Digest {
-		s.links = s.links[1:]
-		s.submitter.recordProgress()
-	} else {
-		s.abandonIncarnation()
-	}
-	for _, pending := range s.proposals {
-		if pending.link != nil && pending.link.Ready.Digest == link.Ready.Digest {
-			pending.isCertified = true
-			s.recordStep(pending)
-		}
-	}
+	s.submitter.recordProgress()
 	s.orphans = slices.DeleteFunc(s.orphans, func(batch *evidence.Batch) bool { return batch.Digest == link.Ready.Subject })
-	if s.submitter.isRelayingItself {
-		s.ports.Relay.QueueConfirmation(s.member.Self)
+	if s.opening != nil && link.Ready.Height > s.opening.Predecessor.Height && link.Ready.Opening != s.opening.Digest {
+		s.abandonIncarnation()
 	}
 }
 
@@ -327,7 +220,6 @@ func (s *Sender) HandleDelivered(link *evidence.Link) {
 		s.finishWait()
 	}
 	s.proposals = slices.Delete(s.proposals, 0, 1)
-	s.submitter.recordProgress()
 	if opening := s.opening; link.Ready.Subject == opening.Digest {
 		write := s.writes.EditWrite(0)
 		write.Dropped, s.orphans = append(write.Dropped, s.orphans...), nil
@@ -350,7 +242,7 @@ func (s *Sender) finishWait() {
 // batches is known once the next opening entry is delivered.
 func (s *Sender) abandonIncarnation() {
 	for _, pending := range s.proposals {
-		if batch, isBatch := pending.subject.(*evidence.Batch); isBatch && !pending.isCertified {
+		if batch, isBatch := pending.subject.(*evidence.Batch); isBatch {
 			s.orphans = append(s.orphans, batch)
 		}
 	}
@@ -363,25 +255,39 @@ func (s *Sender) Tick() {
 	if s.leadTime.tick(); s.isOpen {
 		s.window.tick(s.proposals)
 	}
-	s.commitProposals()
-	if s.opening != nil && !s.opener.isRequired && !s.hasStaleBatch() {
-		if s.submitter.tick() {
-			s.opener.handleRefusal(s.ports.BuildOwnLockReply(), &s.pipeline)
+	s.submitter.submitProposals(false)
+	if s.opening == nil || s.opener.isRequired || s.isBlocked() {
+		s.opener.isRequired = true
+		if opening := s.opener.tryBuildOpening(); opening != nil {
+			s.abandonIncarnation()
+			s.pipeline = pipeline{opening: opening, nextSequence: opening.Predecessor.LastSequence + 1}
+			s.submitter.recordProgress()
+			s.startProposal(opening)
 		}
-	} else if opening, adopted := s.opener.tryBuildOpening(s.links); opening != nil {
-		s.abandonIncarnation()
-		s.pipeline = pipeline{opening: opening, links: adopted, nextSequence: opening.Predecessor.LastSequence + 1}
-		s.submitter.recordProgress()
-		s.startProposal(opening, NoDeadline)
+	}
+	if !s.opener.isFenced() || s.opening != nil {
+		s.submitter.tick(s.opener.isRequired)
 	}
 }
 
-// hasStaleBatch reports whether a batch without an echo certificate is too old for a valid stamp.
-func (s *Sender) hasStaleBatch() bool {
+// isBlocked reports whether the next proposal that is not locked can get no link: the chain has left
+// the position that its opening entry names, or a batch is past its deadline or too old for a valid stamp.
+func (s *Sender) isBlocked() bool {
+	head, now := s.ports.Chains.GetHead(s.member.Self), s.member.Now.Time
+	if head.Opening != s.opening.Digest {
+		// A lock can be outranked, so only a delivery blocks the opening entry.
+		return len(s.ports.Chains.GetCertified(s.member.Self)) == 0 && head.Position != s.opening.Predecessor
+	}
 	for _, pending := range s.proposals {
-		if batch, isBatch := pending.subject.(*evidence.Batch); isBatch && pending.echo == nil {
-			return s.member.Now.Time.Latest >= batch.MinAccepted.Add(s.member.Roster.Limits.MaxStampWidth)
+		batch, isBatch := pending.subject.(*evidence.Batch)
+		if !isBatch || chain.IsObsolete(head, batch) {
+			continue
 		}
+		if batch.NotAfter != 0 && now.Latest >= batch.NotAfter {
+			s.leadTime.recordMiss()
+			return true
+		}
+		return now.Latest >= batch.MinAccepted.Add(s.member.Roster.Limits.MaxStampWidth)
 	}
 	return false
 }

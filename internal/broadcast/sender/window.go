@@ -10,7 +10,7 @@ import (
 )
 
 const (
-	// proposalOverhead is charged for a proposal's two entries and its share of the certificates.
+	// proposalOverhead is charged for a proposal's entry, its link header and its share of the certificates.
 	proposalOverhead = 1 << 10
 	// The congestion window starts at initialWindowBytes, and is at least minWindowBytes.
 	initialWindowBytes, minWindowBytes = 128 << 10, 2 * proposalOverhead
@@ -94,7 +94,7 @@ func (w *window) computeLimits(incarnation uint64, proposals []*proposal) Window
 // the distance explains: one round trip between sender and relay, and one between relay and voters.
 func (w *window) countWaitingBatches(proposals []*proposal) (count int) {
 	for _, pending := range proposals {
-		if pending.echo == nil && (!w.member.IsDistant() || w.member.Now.Counter-pending.proposedAt >= 2*w.member.Distance) {
+		if !pending.wasLocked && (!w.member.IsDistant() || w.member.Now.Counter-pending.proposedAt >= 2*w.member.Distance) {
 			count++
 		}
 	}

@@ -2,26 +2,75 @@ package voter
 
 import (
 	"math/bits"
+	"slices"
 
 	"github.com/hillcrest-clearing/quorate/evidence"
+	"github.com/hillcrest-clearing/quorate/internal/broadcast/chain"
 	"github.com/hillcrest-clearing/quorate/internal/wire"
 )
+
+// maxSeenCount bounds the entries that are kept for one sender.
+const maxSeenCount = chain.MaxLength
 
 // Equivocations finds, stores and spreads the proofs that a sender signed conflicting entries.
 type Equivocations struct {
 	state *State
-	// proofs is indexed by sender.
+	// proofs and seen are indexed by sender. seen has the undelivered entries, oldest first.
 	proofs []*evidence.Equivocation
-	// previousLocks is indexed by sender: its first echo lock at the previous call of Gossip, or nil.
-	previousLocks []*evidence.Batch
+	seen   [][]seenEntry
 }
 
-func newEquivocations(state *State) *Equivocations {
-	return &Equivocations{
-		state: state, proofs: make([]*evidence.Equivocation, len(state.streams)),
-		previousLocks: make([]*evidence.Batch, len(state.streams)),
-	}
+// seenEntry has no payload.
+type seenEntry struct {
+	entry evidence.Entry
+	// admittedAt is 0, or the latest bound of the time at which the entry was found within its sender's limits.
+	admittedAt evidence.Time
+	// isStalled is true once the entry has outlasted a call of Gossip.
+	isStalled bool
 }
+
+func newEquivocations(state *State, stored []evidence.Equivocation) *Equivocations {
+	memberCount := len(state.streams)
+	e := &Equivocations{state: state, proofs: make([]*evidence.Equivocation, memberCount), seen: make([][]seenEntry, memberCount)}
+	for _, proof := range stored {
+		e.proofs[proof.First.GetHeader().Sender] = &proof
+	}
+	return e
+}
+
+// RecordEntry compares entry with the earlier ones of its sender, and keeps it while it can be delivered.
+func (e *Equivocations) RecordEntry(entry evidence.Entry) {
+	sender := entry.GetHeader().Sender
+	if e.findEntry(entry) != nil {
+		return
+	}
+	if e.compareEntry(entry); chain.IsObsolete(e.state.streams[sender].delivered, entry) {
+		return
+	}
+	if len(e.seen[sender]) == maxSeenCount {
+		e.seen[sender] = slices.Delete(e.seen[sender], 0, 1)
+	}
+	e.seen[sender] = append(e.seen[sender], seenEntry{entry: stripPayload(entry)})
+}
+
+// findEntry returns nil or a pointer that is valid until the next change.
+func (e *Equivocations) findEntry(entry evidence.Entry) *seenEntry {
+	header := entry.GetHeader()
+	for index := range e.seen[header.Sender] {
+		if seen := &e.seen[header.Sender][index]; seen.entry.GetHeader().Digest == header.Digest {
+			return seen
+		}
+	}
+	return nil
+}
+
+func (e *Equivocations) removeObsolete(sender int) {
+	head := e.state.streams[sender].delivered
+	e.seen[sender] = slices.DeleteFunc(e.seen[sender], func(seen seenEntry) bool { return chain.IsObsolete(head, seen.entry) })
+}
+
+// CountEntries returns the number of sender's known entries that are neither delivered nor excluded.
+func (e *Equivocations) CountEntries(sender int) int { return len(e.seen[sender]) }
 
 // GetProof returns the proof against sender, or nil.
 func (e *Equivocations) GetProof(sender int) *evidence.Equivocation { return e.proofs[sender] }
@@ -37,19 +86,18 @@ func (e *Equivocations) HandleComparison(message *wire.Comparison) {
 	}
 }
 
-// Gossip sends peer all proofs, so that every member gets those that it missed. It adds one echo
-// lock that has outlasted the previous call: a sender that split the voters is exposed when they compare.
+// Gossip sends peer all proofs, so that every member gets those that it missed. It adds one
+// entry that has outlasted the previous call: a sender that split the voters is exposed when they compare.
 func (e *Equivocations) Gossip(peer int) {
-	var stalled []*evidence.Batch
-	for sender, stream := range e.state.streams {
-		previous := e.previousLocks[sender]
-		e.previousLocks[sender] = nil
+	var stalled []evidence.Entry
+	for sender, seen := range e.seen {
 		if proof := e.proofs[sender]; proof != nil {
 			e.state.member.Send(peer, buildComparison(proof))
-		} else if len(stream.batches) > 0 {
-			if e.previousLocks[sender] = stream.batches[0]; previous == stream.batches[0] {
-				stalled = append(stalled, previous)
+		} else if len(seen) > 0 {
+			if seen[0].isStalled {
+				stalled = append(stalled, seen[0].entry)
 			}
+			seen[0].isStalled = true
 		}
 	}
 	if member := e.state.member; len(stalled) > 0 {
@@ -57,22 +105,13 @@ func (e *Equivocations) Gossip(peer int) {
 	}
 }
 
-// compareEntry records a proof if entry conflicts with a held entry.
+// compareEntry records a proof if entry conflicts with a known one.
 func (e *Equivocations) compareEntry(entry evidence.Entry) {
 	sender := entry.GetHeader().Sender
-	compare := func(held evidence.Entry) {
-		if e.proofs[sender] == nil && evidence.EntriesConflict(held, entry) {
-			e.recordProof(held, entry)
+	for _, seen := range e.seen[sender] {
+		if e.proofs[sender] == nil && evidence.EntriesConflict(seen.entry, entry) {
+			e.recordProof(seen.entry, entry)
 		}
-	}
-	for _, pooled := range e.state.pool.ListCandidates(sender) {
-		compare(pooled.Entry)
-	}
-	for _, lock := range e.state.streams[sender].batches {
-		compare(lock)
-	}
-	for _, lock := range e.state.streams[sender].links {
-		compare(lock.Ready)
 	}
 }
 

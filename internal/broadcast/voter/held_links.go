@@ -22,7 +22,7 @@ func (s StoredChains) GetDeliveredHeight(sender int) uint64 {
 	return s.State.GetDeliveredHeight(sender) - uint64(len(s.held.ListLinks(sender)))
 }
 
-// GetCertified returns sender's held links, and the certified ones above them.
+// GetCertified returns sender's held links, and the locks above them.
 func (s StoredChains) GetCertified(sender int) []evidence.Delivery {
 	return slices.Concat(s.held.ListLinks(sender), s.State.GetCertified(sender))
 }
@@ -43,9 +43,7 @@ func (l *Ledger) ReleaseLinks(isAwaited func(sender int) bool, horizon evidence.
 		if !wasFull || len(links) == 0 {
 			return isAtHorizon
 		}
-		for sender := range l.state.streams {
-			l.CertifyHeldChains(sender)
-		}
+		l.replayBlocks()
 	}
 }
 

@@ -1,230 +1,273 @@
 package voter
 
 import (
-	"cmp"
 	"slices"
 
 	"github.com/hillcrest-clearing/quorate/evidence"
 	"github.com/hillcrest-clearing/quorate/internal/broadcast/chain"
-	"github.com/hillcrest-clearing/quorate/internal/broadcast/pool"
+	"github.com/hillcrest-clearing/quorate/internal/wire"
 )
 
 // Listener learns of each link, in chain order for each sender. It must not call the Ledger.
 type Listener interface {
-	HandleCertified(link *evidence.Link)
+	// HandleLocked follows each certificate that locks link and its ancestors, or raises their round.
+	HandleLocked(link *evidence.Link, certificate *evidence.Certificate)
+	// HandleConfirmed precedes HandleDelivered, which can wait for the order across senders.
+	HandleConfirmed(link *evidence.Link)
 	HandleDelivered(link *evidence.Link)
 }
 
-// Ledger applies certificates. A ready certificate may have a single holder, so it only certifies a link. The link is
-// delivered once a quorum confirms that it holds it: in one block, or by its votes on a link more than one window above.
+// Ledger applies certificates. An echo certificate locks a chain, unless a conflicting link is delivered or
+// is locked at the same or a higher round. A confirmation certificate delivers a chain, whatever is locked.
 type Ledger struct {
 	state    *State
 	listener Listener
-	// unconfirmed indexes the certified, undelivered links by confirmation digest.
-	unconfirmed map[evidence.Digest]*evidence.Ready
-	// requestLoad asks for the offloaded locks of a sender, and for a call of CertifyHeldChains with them.
-	requestLoad func(sender int)
-	isHolding   bool
-	longRuns
+	// locked has each locked link under its digest, and under that of its confirmation.
+	locked    map[evidence.Digest]*evidence.Link
+	blocks    recentBlocks
+	isHolding bool
+	// chain is scratch space.
+	chain []*evidence.Link
 }
 
-// NewLedger returns a Ledger whose chains continue with certified, the stored links above the delivered heads.
-func NewLedger(state *State, certified []evidence.Delivery, listener Listener, requestLoad func(sender int)) *Ledger {
-	ledger := &Ledger{state: state, listener: listener, unconfirmed: map[evidence.Digest]*evidence.Ready{}, requestLoad: requestLoad}
-	ledger.refusedPeers = map[int]bool{}
-	for _, link := range certified {
-		if stream := state.streams[link.Ready.Sender]; link.Extends(stream.head) {
-			ledger.advanceHead(stream, link)
+// NewLedger returns a Ledger without locks.
+func NewLedger(state *State, listener Listener) *Ledger {
+	return &Ledger{state: state, listener: listener, locked: map[evidence.Digest]*evidence.Link{}}
+}
+
+// RestoreLocks precedes all other calls. It takes the chains that the disk has above the delivered heads, and holds their confirmed links.
+func (l *Ledger) RestoreLocks(stored []evidence.Delivery) {
+	l.isHolding = true
+	for _, lock := range stored {
+		stream := l.state.streams[lock.Ready.Sender]
+		if !lock.Extends(stream.getHead(len(stream.locks))) {
+			continue
+		}
+		if l.appendLock(stream, lock.Link); lock.Certificate != nil {
+			stream.raiseRound(len(stream.locks), lock.Certificate, l.computeRound(lock.Certificate))
+		}
+		if l.state.member.Roster.IsConfirmed(lock) {
+			l.deliverLocks(stream, len(stream.locks), lock.Certificate)
 		}
 	}
-	return ledger
 }
 
-// HandleCertificate applies a verified certificate to the links and candidates that it certifies.
-// It reports whether it has certified a link that now awaits its confirmation.
-func (l *Ledger) HandleCertificate(certificate *evidence.Certificate, class pool.Class) (isConfirmationDue bool) {
-	state := l.state
-	for index, digest := range certificate.Entries {
-		confirmed, pooled := l.unconfirmed[digest], state.pool.FindCandidate(digest)
-		if confirmed == nil && pooled == nil || !state.member.Roster.CertifiesIndex(certificate, index) {
-			continue
-		}
-		if confirmed != nil {
-			l.confirmLink(state.streams[confirmed.Sender], confirmed.Digest, certificate)
-			continue
-		}
-		state.pool.AddCertificate(pooled, certificate, class)
-		if ready, isReady := pooled.Entry.(*evidence.Ready); isReady {
-			l.CertifyHeldChains(ready.Sender)
-			isConfirmationDue = isConfirmationDue || state.streams[ready.Sender].findCertified(digest) >= 0
-		}
+// HandleBlock keeps the fresh links of block for its certificates, and reports whether one of those has come first.
+func (l *Ledger) HandleBlock(block *wire.Block, isOfGroupRelay bool) (hasCertificate bool) {
+	l.blocks.removeSettled(l.state)
+	record := l.blocks.addBlock(block, isOfGroupRelay)
+	if len(record.certificates) > 0 {
+		l.replayBlocks()
+	}
+	return len(record.certificates) > 0
+}
+
+// HandleCertificate applies a verified certificate, and reports whether it has locked a link that now awaits its confirmation.
+func (l *Ledger) HandleCertificate(certificate *evidence.Certificate, isOfGroupRelay bool) (isConfirmationDue bool) {
+	record, isNewest := l.blocks.addCertificate(certificate, isOfGroupRelay)
+	if isConfirmationDue = l.applyCertificate(record.proposed, certificate); isConfirmationDue && !isNewest {
+		l.replayBlocks()
 	}
 	return isConfirmationDue
 }
 
-// AbsorbLinks applies the certificates of verified links, and pools the others. It reports whether a link was certified or
-// delivered. A member that catches up has full pools, so it searches each once, and not once for each link.
+// replayBlocks applies the recent certificates again, since the member may now have the ancestors that they lacked.
+func (l *Ledger) replayBlocks() {
+	for record := range l.blocks.iterateRecords {
+		for _, certificate := range record.certificates {
+			l.applyCertificate(record.proposed, certificate)
+		}
+	}
+}
+
+// applyCertificate takes the fresh links of certificate's block, if the member has them.
+func (l *Ledger) applyCertificate(proposed []*evidence.Link, certificate *evidence.Certificate) (hasLocked bool) {
+	roster, runStart := l.state.member.Roster, 0
+	for index, link := range proposed {
+		if index > 0 && !chain.IsChild(link, proposed[index-1]) {
+			runStart = index
+		}
+		if link.Ready.Height > l.state.GetDeliveredHeight(link.Ready.Sender) && roster.EchoesIndex(certificate, index, link) {
+			hasLocked = l.lockChain(proposed[runStart:index+1], certificate) || hasLocked
+		}
+	}
+	for index := len(proposed); index < len(certificate.Entries); index++ {
+		switch link := l.locked[certificate.Entries[index]]; {
+		case link == nil:
+		case link.Ready.Digest != certificate.Entries[index]:
+			if roster.CertifiesIndex(certificate, index) {
+				l.deliverChain([]*evidence.Link{link}, certificate)
+			}
+		case roster.EchoesIndex(certificate, index, link):
+			hasLocked = l.lockChain([]*evidence.Link{link}, certificate) || hasLocked
+		}
+	}
+	return hasLocked
+}
+
+// AbsorbLinks applies the certificates of verified links, which form one chain for each
+// sender. It reports whether a link was delivered or locked, or has got a higher round.
 func (l *Ledger) AbsorbLinks(supplied []evidence.Delivery) (hasAdvanced bool) {
-	var advanced []int
-	// runs has, by sender, the supplied links that continue from the head. A peer may store more of them without a
-	// certificate than the pool or a window holds.
+	// runs has, by sender, the links since the last certificate that took effect. A descendant's may be of a higher round.
 	runs := map[int][]*evidence.Link{}
-	l.hasRefusedRun = false
 	for _, link := range supplied {
-		stream := l.state.streams[link.Ready.Sender]
-		if link.Ready.Height > stream.head.Height && l.state.held.IsFull(stream.sender) {
-			continue
+		run, apply := append(runs[link.Ready.Sender], link.Link), l.lockChain
+		if l.state.member.Roster.IsConfirmed(link) {
+			apply = l.deliverChain
 		}
-		run := runs[stream.sender]
-		if delete(runs, stream.sender); link.Extends(chain.ComputeHead(stream.head, run)) {
-			if run = append(run, link.Link); link.Certificate == nil || l.admitsRun(run, link) {
-				runs[stream.sender] = run
-			} else {
-				l.hasRefusedRun = true
-			}
+		if link.Certificate != nil && apply(run, link.Certificate) {
+			run, hasAdvanced = run[:0], true
 		}
-		if link.Ready.Height <= stream.head.Height && l.state.member.Roster.IsConfirmed(link) {
-			hasAdvanced = l.confirmLink(stream, link.Ready.Digest, link.Certificate) || hasAdvanced
-		} else if links := l.absorbLink(stream, link, runs[stream.sender]); len(links) > 0 {
-			delete(runs, stream.sender)
-			l.certifyChain(stream, links, link.Certificate)
-			if !slices.Contains(advanced, stream.sender) {
-				advanced = append(advanced, stream.sender)
-			}
-		}
+		runs[link.Ready.Sender] = run
 	}
-	for _, sender := range advanced {
-		l.state.pool.RemoveObsolete(sender, l.state.GetHead(sender))
-		l.CertifyHeldChains(sender)
+	if hasAdvanced {
+		l.replayBlocks()
 	}
-	return hasAdvanced || len(advanced) > 0
+	return hasAdvanced
 }
 
-// absorbLink returns the chain from stream's head that link's certificate certifies, or nil if it is not in memory.
-// run is the supplied chain from the head to link, or nil.
-func (l *Ledger) absorbLink(stream *stream, link evidence.Delivery, run []*evidence.Link) []*evidence.Link {
-	if link.Certificate != nil && run != nil {
-		l.state.Equivocations.compareEntry(link.Subject)
-		l.state.Equivocations.compareEntry(link.Ready)
-		return run
+// attachChain compares links, a chain, with their sender's. They continue with added after its first sharedCount
+// locks. isAttached is false if they are all delivered, or leave a gap, or conflict with a delivered link.
+func (l *Ledger) attachChain(links []*evidence.Link) (sharedCount int, added []*evidence.Link, isAttached bool) {
+	stream, firstHeight := l.state.streams[links[0].Ready.Sender], links[0].Ready.Height
+	if chain.GetTip(links).Height <= stream.delivered.Height {
+		return 0, nil, false
 	}
-	ready := l.state.AddLink(link.Link)
-	if ready == nil || link.Certificate == nil {
-		return nil
+	added = links[max(firstHeight, stream.delivered.Height+1)-firstHeight:]
+	if sharedCount = stream.getIndex(added[0].Ready.Height); sharedCount > len(stream.locks) {
+		return 0, nil, false
 	}
-	l.state.pool.AddCertificate(ready, link.Certificate, pool.OtherClass)
-	links, _ := l.state.FindChain(stream.sender, link.Ready.Digest)
-	if hasStrippedLink(links) {
-		l.requestLoad(stream.sender)
-		return nil
+	for len(added) > 0 && sharedCount < len(stream.locks) && stream.locks[sharedCount].Ready.Digest == added[0].Ready.Digest {
+		sharedCount, added = sharedCount+1, added[1:]
 	}
-	return links
+	return sharedCount, added, len(added) == 0 || added[0].Extends(stream.getHead(sharedCount)) && !l.state.held.IsFull(stream.sender)
 }
 
-// CertifyHeldChains certifies every held chain of sender whose last ready entry has a certificate in the pool.
-func (l *Ledger) CertifyHeldChains(sender int) {
-	for stream := l.state.streams[sender]; !l.state.held.IsFull(sender); {
-		links, certificate := l.findCertifiedChain(stream)
-		if links == nil {
-			return
-		}
-		if hasStrippedLink(links) {
-			l.requestLoad(sender)
-			return
-		}
-		l.certifyChain(stream, links, certificate)
-		l.state.pool.RemoveObsolete(sender, stream.head)
+func (l *Ledger) computeRound(certificate *evidence.Certificate) evidence.Time {
+	if roster := l.state.member.Roster; roster.IsTwoPhase() {
+		return roster.ComputeRound(&certificate.BlockHeader)
 	}
+	return finalRound
 }
 
-// findCertifiedChain returns the chain to stream's lowest ready entry that has one and a certificate.
-func (l *Ledger) findCertifiedChain(stream *stream) ([]*evidence.Link, *evidence.Certificate) {
-	candidates := l.state.pool.ListCandidates(stream.sender)
-	isSuccessor := func(pooled *pool.Candidate) bool {
-		ready, isReady := pooled.Entry.(*evidence.Ready)
-		return isReady && ready.Height == stream.head.Height+1
-	}
-	if len(stream.links) == 0 && !slices.ContainsFunc(candidates, isSuccessor) {
-		// Otherwise each certified entry above a gap would cause a walk down to that gap.
-		return nil, nil
-	}
-	var certified []*evidence.Ready
-	for _, pooled := range candidates {
-		ready, isReady := pooled.Entry.(*evidence.Ready)
-		if isReady && pooled.GetCertificate() != nil && ready.Height <= stream.head.Height+chain.MaxLength {
-			certified = append(certified, ready)
-		}
-	}
-	slices.SortStableFunc(certified, func(a, b *evidence.Ready) int { return cmp.Compare(a.Height, b.Height) })
-	// Certified entries lie on one chain, and no descendant of unheld has a held chain. So each link is visited once.
-	var unheld *evidence.Ready
-	for _, ready := range certified {
-		if links, isHeld := l.state.findChainWithout(stream.sender, ready.Digest, unheld); !isHeld {
-			unheld = ready
-		} else if len(links) > 0 {
-			return links, l.state.pool.FindCandidate(ready.Digest).GetCertificate()
-		}
-	}
-	return nil, nil
-}
-
-func (l *Ledger) advanceHead(stream *stream, link evidence.Delivery) {
-	stream.advanceHead(link)
-	stream.progressAt = l.state.member.Now.Counter
-	l.unconfirmed[l.state.member.Roster.ComputeConfirmationDigest(link.Ready.Digest)] = link.Ready
-}
-
-// certifyChain certifies links with the ready or confirmation certificate of the last one.
-func (l *Ledger) certifyChain(stream *stream, links []*evidence.Link, certificate *evidence.Certificate) {
-	roster, certified := l.state.member.Roster, chain.WrapLinks(links)
-	certified[len(links)-1].Certificate = certificate
-	for _, link := range certified {
-		l.advanceHead(stream, link)
-		l.listener.HandleCertified(link.Link)
-	}
-	isConfirmed := roster.IsConfirmed(certified[len(links)-1])
-	if !isConfirmed || l.isHolding {
-		for _, link := range certified {
-			write := l.state.writes.EditWrite(chain.GetPayloadSize(link.Subject), link.Echo, link.Certificate)
-			write.Certified = append(write.Certified, link)
-		}
-	}
-	if isConfirmed {
-		l.confirmLink(stream, stream.head.Digest, certificate)
-		return
-	}
-	// A voter accepts a ready entry only within one window of its own certified head.
-	confirmedCount, undelivered := 0, chain.UnwrapLinks(stream.certified)
-	for index := 0; !chain.FitsWindow(roster, undelivered[index:]); index++ {
-		if stream.certified[index].Certificate != nil {
-			confirmedCount = index + 1
-		}
-	}
-	l.deliverLinks(stream, confirmedCount)
-}
-
-// confirmLink applies the confirmation certificate of the ready entry with digest, and reports whether that link awaited it.
-func (l *Ledger) confirmLink(stream *stream, digest evidence.Digest, certificate *evidence.Certificate) bool {
-	index := stream.findCertified(digest)
-	if index < 0 {
+// lockChain applies the echo certificate of the last of links, and reports whether that is a change.
+func (l *Ledger) lockChain(links []*evidence.Link, certificate *evidence.Certificate) bool {
+	roster, stream, round := l.state.member.Roster, l.state.streams[links[0].Ready.Sender], l.computeRound(certificate)
+	sharedCount, added, isAttached := l.attachChain(links)
+	// The compared lock is the rival of added, or else the last of links.
+	if compared := sharedCount + min(len(added), 1) - 1; !isAttached || compared < len(stream.locks) && stream.lockStates[compared].round >= round {
 		return false
 	}
-	// One window bounds the size of a proof, and of the shortest reply to a fetch.
-	if chain.FitsWindow(l.state.member.Roster, chain.UnwrapLinks(stream.certified[:index+1])) {
-		for ancestor := range index {
-			stream.certified[ancestor].Certificate = nil
-		}
+	if roster.IsTwoPhase() && len(added) > 0 && !l.fitsWindow(stream, sharedCount, added) {
+		return false
 	}
-	stream.certified[index].Certificate = certificate
-	l.deliverLinks(stream, index+1)
+	if member := l.state.member; len(added) > 0 && sharedCount < len(stream.locks) {
+		stream.nextEchoAt = member.Now.Counter + member.RelayTimeout
+	}
+	count := l.replaceLocks(stream, sharedCount, added)
+	stream.raiseRound(count, certificate, round)
+	l.storeLocks(stream.locks[min(sharedCount, count-1):count])
+	l.listener.HandleLocked(stream.locks[count-1].Link, certificate)
+	if !roster.IsTwoPhase() {
+		l.confirmImplicitly(stream)
+	}
 	return true
 }
 
-// deliverLinks delivers the first count certified links of stream.
-func (l *Ledger) deliverLinks(stream *stream, count int) {
-	for _, link := range stream.certified[:count] {
-		delete(l.unconfirmed, l.state.member.Roster.ComputeConfirmationDigest(link.Ready.Digest))
+func (l *Ledger) fitsWindow(stream *stream, sharedCount int, added []*evidence.Link) bool {
+	if len(added) > chain.MaxLength {
+		return false
+	}
+	l.chain = append(stream.appendLinks(l.chain, sharedCount), added...)
+	defer func() { l.chain = slices.Delete(l.chain, 0, len(l.chain)) }()
+	return chain.FitsWindow(l.state.member.Roster, l.chain)
+}
+
+// replaceLocks puts added, unless it is empty, in place of the locks after the first sharedCount. It returns the number of locks up to there.
+func (l *Ledger) replaceLocks(stream *stream, sharedCount int, added []*evidence.Link) (count int) {
+	if len(added) > 0 {
+		l.removeLocks(stream, sharedCount, len(stream.locks))
+	}
+	for _, link := range added {
+		l.state.Equivocations.RecordEntry(link.Subject)
+		l.appendLock(stream, link)
+	}
+	return sharedCount + len(added)
+}
+
+func (l *Ledger) appendLock(stream *stream, link *evidence.Link) {
+	member := l.state.member
+	added := lockState{
+		round: unknownTime, lockedBy: unknownTime, lockedAt: member.Now.Counter,
+		confirmationDigest: member.Roster.ComputeConfirmationDigest(link.Ready.Digest),
+	}
+	// Before its rejoin ends, a member may be restoring a lock of any age.
+	if member.VoterState == wire.VoterRejoined && member.Now.HasTime {
+		added.lockedBy = member.Now.Time.Earliest
+	}
+	stream.locks, stream.lockStates = append(stream.locks, evidence.Delivery{Link: link}), append(stream.lockStates, added)
+	l.locked[link.Ready.Digest], l.locked[added.confirmationDigest] = link, link
+}
+
+func (l *Ledger) removeLocks(stream *stream, start, end int) {
+	for index := start; index < end; index++ {
+		delete(l.locked, stream.locks[index].Ready.Digest)
+		delete(l.locked, stream.lockStates[index].confirmationDigest)
+	}
+	stream.locks, stream.lockStates = slices.Delete(stream.locks, start, end), slices.Delete(stream.lockStates, start, end)
+}
+
+func (l *Ledger) storeLocks(locks []evidence.Delivery) {
+	for _, lock := range locks {
+		write := l.state.writes.EditWrite(chain.GetPayloadSize(lock.Subject), lock.Echo, lock.Certificate)
+		write.Certified = append(write.Certified, lock)
+	}
+}
+
+// deliverChain applies the confirmation certificate of the last of links, and reports whether it has delivered them.
+func (l *Ledger) deliverChain(links []*evidence.Link, certificate *evidence.Certificate) bool {
+	stream := l.state.streams[links[0].Ready.Sender]
+	sharedCount, added, isAttached := l.attachChain(links)
+	if !isAttached {
+		return false
+	}
+	count := l.replaceLocks(stream, sharedCount, added)
+	if stream.locks[count-1].Certificate = certificate; l.isHolding {
+		l.storeLocks(stream.locks[min(sharedCount, count-1):count])
+	}
+	l.deliverLocks(stream, count, certificate)
+	return true
+}
+
+// deliverLocks delivers the first count locks of stream, of which the last has certificate.
+func (l *Ledger) deliverLocks(stream *stream, count int, certificate *evidence.Certificate) {
+	// An echo certificate is no evidence. Ready certificates bound the size of a proof, and of the shortest reply to a fetch, to one window.
+	roster := l.state.member.Roster
+	keepsCertificates := !roster.IsTwoPhase() && !chain.FitsWindow(roster, stream.appendLinks(nil, count))
+	for index, link := range stream.locks[:count] {
+		if index == count-1 {
+			link.Certificate = certificate
+		} else if !keepsCertificates {
+			link.Certificate = nil
+		}
+		stream.delivered = link.GetHead()
+		stream.echoes.advanceHead(link.Ready.Digest)
+		l.listener.HandleConfirmed(link.Link)
 		l.deliverOrHold(link)
 	}
-	stream.certified = slices.Delete(stream.certified, 0, count)
+	l.removeLocks(stream, 0, count)
+	l.state.Equivocations.removeObsolete(stream.sender)
+}
+
+// confirmImplicitly delivers the links of a three-phase epoch that are more than one window below its
+// certified head. Each voter of that head had certified them.
+func (l *Ledger) confirmImplicitly(stream *stream) {
+	for links := stream.appendLinks(nil, len(stream.locks)); !chain.FitsWindow(l.state.member.Roster, links); {
+		count := 1 + slices.IndexFunc(stream.locks, func(lock evidence.Delivery) bool { return lock.Certificate != nil })
+		if chain.FitsWindow(l.state.member.Roster, links[count-1:]) {
+			return
+		}
+		l.deliverLocks(stream, count, stream.locks[count-1].Certificate)
+		links = links[count:]
+	}
 }

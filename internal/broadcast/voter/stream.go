@@ -1,83 +1,104 @@
 package voter
 
 import (
+	"math"
 	"slices"
 	"time"
 
 	"github.com/hillcrest-clearing/quorate/evidence"
-	"github.com/hillcrest-clearing/quorate/internal/broadcast/chain"
 	"github.com/hillcrest-clearing/quorate/internal/wire"
 )
 
-// stream is a member's chain and locks for one sender.
+const (
+	// finalRound is the round of a certificate that no conflicting link can have.
+	finalRound = evidence.Time(math.MaxInt64)
+	// unknownTime precedes every time.
+	unknownTime = evidence.Time(math.MinInt64)
+)
+
+// stream is a member's chain for one sender.
 type stream struct {
 	sender int
-	// head is the end of the certified chain. It acts as a permanent lock.
-	head evidence.Head
-	// certified are the undelivered links up to head. The last has a ready certificate.
-	certified []evidence.Delivery
-	echoLocks
-	readyLocks
-	// progressAt is the counter at the last certified link, or at the first ready lock after it.
-	progressAt time.Duration
+	// delivered is the end of the delivered or held chain.
+	delivered evidence.Head
+	// locks continue from delivered, and the last has a certificate. lockStates is parallel to them.
+	locks      []evidence.Delivery
+	lockStates []lockState
+	echoes     echoes
+	// nextEchoAt follows the last replacement of a lock by one RelayTimeout.
+	nextEchoAt time.Duration
 }
 
-func newStream(sender int, head evidence.Head, memory *lockMemory) *stream {
-	return &stream{
-		sender: sender, head: head, echoLocks: echoLocks{promise: head.Incarnation},
-		readyLocks: readyLocks{byDigest: map[evidence.Digest]*evidence.Link{}, memory: memory},
+type lockState struct {
+	// round is the highest of the certificates of the link and its descendants, so it is at most the parent's.
+	round evidence.Time
+	// lockedBy is at most the true time at which the link was locked, and lockedAt is the counter then.
+	lockedBy           evidence.Time
+	lockedAt           time.Duration
+	confirmationDigest evidence.Digest
+}
+
+// getHead returns the end of the chain with the first lockCount locks.
+func (s *stream) getHead(lockCount int) evidence.Head {
+	if lockCount == 0 {
+		return s.delivered
 	}
+	return s.locks[lockCount-1].GetHead()
 }
 
-func (s *stream) getDeliveredHeight() uint64 { return s.head.Height - uint64(len(s.certified)) }
-
-// findCertified returns the index in s.certified of the link whose ready entry has digest, or -1.
-func (s *stream) findCertified(digest evidence.Digest) int {
-	return slices.IndexFunc(s.certified, func(link evidence.Delivery) bool { return link.Ready.Digest == digest })
+// getIndex returns the index that a lock at height has or would get. It requires height > s.delivered.Height.
+func (s *stream) getIndex(height uint64) int {
+	return int(min(height-s.delivered.Height-1, math.MaxInt32))
 }
 
-// canAttach reports whether link's predecessor is the head or a ready lock.
-func (s *stream) canAttach(link *evidence.Link) bool {
-	return link.Ready.Predecessor == s.head.Digest || s.findLock(link.Ready.Predecessor) != nil
+// findLock returns the index of the lock with digest, or -1.
+func (s *stream) findLock(digest evidence.Digest) int {
+	return slices.IndexFunc(s.locks, func(lock evidence.Delivery) bool { return lock.Ready.Digest == digest })
 }
 
-// advanceHead certifies link, which extends the head, and drops the locks that it settles or contradicts.
-func (s *stream) advanceHead(link evidence.Delivery) {
-	s.head = link.GetHead()
-	s.certified = append(s.certified, link)
-	if !s.isForked(s.head.Incarnation) {
-		s.fork = nil
+func (s *stream) isDeliveredHead(digest evidence.Digest) bool {
+	return s.delivered.Height > 0 && s.delivered.Digest == digest
+}
+
+// findRival returns the index of a lock that has the height of a link but not its digest, or -1.
+func (s *stream) findRival(height uint64, digest evidence.Digest) int {
+	if index := s.getIndex(height); index < len(s.locks) && s.locks[index].Ready.Digest != digest {
+		return index
 	}
-	if opening := link.GetOpening(); opening != nil {
-		s.raisePromise(opening)
-	}
-	s.batches = slices.DeleteFunc(s.batches, func(lock *evidence.Batch) bool { return chain.IsObsolete(s.head, lock) })
-	s.removeLocks(func(lock *evidence.Link) bool { return !s.canAttach(lock) })
+	return -1
 }
 
-// raiseFork adopts fork if it is a proof for a later incarnation, and reports whether it did.
-func (s *stream) raiseFork(fork []*evidence.Ready) bool {
-	if len(fork) != 2 || !evidence.EntriesConflict(fork[0], fork[1]) ||
-		fork[0].Incarnation < s.head.Incarnation || s.isForked(fork[0].Incarnation) {
-		return false
+// appendLinks appends the links of the first lockCount locks.
+func (s *stream) appendLinks(links []*evidence.Link, lockCount int) []*evidence.Link {
+	for _, lock := range s.locks[:lockCount] {
+		links = append(links, lock.Link)
 	}
-	s.fork = fork
-	return true
+	return links
 }
 
-// canMergeBatch reports whether batch is a new echo lock of the promised incarnation that the member would keep.
-func (s *stream) canMergeBatch(batch *evidence.Batch) bool {
-	return batch.Incarnation == s.promise && !chain.IsObsolete(s.head, batch) && !s.hasBatch(batch) &&
-		(!s.isFull() || batch.FirstSequence > s.findLowestBatch().FirstSequence)
+// countRankingLocks returns the length of the shortest prefix of the locks whose last certificate has the round of the lock at index.
+func (s *stream) countRankingLocks(index int) int {
+	count := index + 1
+	for count < len(s.locks) && s.lockStates[count].round == s.lockStates[index].round {
+		count++
+	}
+	return count
 }
 
 func (s *stream) summarize() wire.Summary {
-	summary := wire.Summary{Height: s.head.Height, Fork: s.fork, EchoLocks: slices.Clone(s.batches)}
-	if s.promise > s.head.Incarnation {
-		summary.Promises = s.openings
-	}
-	for _, tip := range s.getTips() {
-		summary.Tips = append(summary.Tips, wire.Tip{Height: tip.Ready.Height, Digest: tip.Ready.Digest})
+	summary := wire.Summary{Height: s.delivered.Height}
+	for count := 0; count < len(s.locks); {
+		count = s.countRankingLocks(count)
+		tip := s.locks[count-1].Ready
+		summary.Tips = append(summary.Tips, wire.Tip{Height: tip.Height, Digest: tip.Digest, Round: s.lockStates[count-1].round})
 	}
 	return summary
+}
+
+// raiseRound gives certificate, of round, to the last of the first lockCount locks.
+func (s *stream) raiseRound(lockCount int, certificate *evidence.Certificate, round evidence.Time) {
+	s.locks[lockCount-1].Certificate = certificate
+	for index := range lockCount {
+		s.lockStates[index].round = max(s.lockStates[index].round, round)
+	}
 }

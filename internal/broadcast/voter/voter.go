@@ -1,195 +1,229 @@
 package voter
 
 import (
+	"slices"
+	"time"
+
 	"github.com/hillcrest-clearing/quorate/evidence"
 	"github.com/hillcrest-clearing/quorate/internal/broadcast/chain"
-	"github.com/hillcrest-clearing/quorate/internal/ratelimit"
+	"github.com/hillcrest-clearing/quorate/internal/broadcast/local"
 	"github.com/hillcrest-clearing/quorate/internal/wire"
 )
 
-// openingBurst is the number of a sender's opening entries that a voter echoes without a pause.
-const openingBurst = 8
+// Ports are the other roles that a Voter uses.
+type Ports struct {
+	// IsVoting reports whether the member has restored its forgotten votes, and is not sealed.
+	IsVoting func() bool
+	// IsGroupRelay reports whether member relays for all senders.
+	IsGroupRelay func(member int) bool
+	// PassVote takes a vote for relay once its locks are on disk.
+	PassVote func(relay int, vote *wire.Vote)
+}
 
 // Voter applies the voting rules. Package model checks the same rules.
 type Voter struct {
 	state *State
-	// isRejoined reports whether the member has restored its forgotten votes.
-	isRejoined func() bool
-	// passVote takes a vote for relay once its locks are on disk.
-	passVote func(relay int, vote *wire.Vote)
-	// byteRates and openingRates are indexed by sender.
-	byteRates, openingRates []ratelimit.Bucket
+	ports Ports
+	// limits is indexed by sender.
+	limits []senderLimits
+	// pending are the votes that wait for a sync or for their round, oldest first.
+	pending  []*pendingVote
+	deadline time.Duration
+	// chain is scratch space.
+	chain []*evidence.Link
 
-	// VoteCount counts the votes, and RejectionCount the entries that they reject.
+	// VoteCount counts the votes, and RejectionCount the items that they reject.
 	VoteCount, RejectionCount uint64
 }
 
-// NewVoter returns a Voter that votes while isRejoined, and gives each vote to passVote once its locks are on disk.
-func NewVoter(state *State, isRejoined func() bool, passVote func(relay int, vote *wire.Vote)) *Voter {
-	return &Voter{
-		state: state, isRejoined: isRejoined, passVote: passVote,
-		byteRates: make([]ratelimit.Bucket, len(state.streams)), openingRates: make([]ratelimit.Bucket, len(state.streams)),
-	}
+// pendingVote has the time of its block's arrival, and the verdicts on the confirmations.
+type pendingVote struct {
+	block    *wire.Block
+	vote     evidence.Vote
+	// dueAt is the block's round, or the end of a confirmed link's stamp if that is later.
+	// A bulletin that is published after the delivery of another thus has the later interval.
+	dueAt evidence.Time
+	isSynced bool
 }
 
-// CanVote reports whether the member may now vote on a block with expiry. The bounds
-// ensure that every vote on a block falls within BlockLifetime of every other one.
-func (v *Voter) CanVote(expiry evidence.Time) bool {
+// NewVoter returns a Voter without pending votes.
+func NewVoter(state *State, ports Ports) *Voter {
+	return &Voter{state: state, ports: ports, limits: make([]senderLimits, len(state.streams)), deadline: local.Never}
+}
+
+// CanVote reports whether the member may vote on a block of round, now or once that has begun. Every
+// vote on a block thus falls within BlockLifetime of every other one.
+func (v *Voter) CanVote(round evidence.Time) bool {
 	member := v.state.member
-	now := member.Now.Time
-	isInLifetime := now.Latest < expiry && expiry <= now.Earliest.Add(member.Roster.Limits.BlockLifetime)
-	return v.isRejoined() && member.Now.HasTime && isInLifetime
+	latest, votingTime := member.Now.Time.Latest, member.Roster.ComputeVotingTime()
+	return v.ports.IsVoting() && member.Now.HasTime && latest < round.Add(votingTime) && round <= latest.Add(votingTime)
 }
 
-// HandleBlock pools the entries of block and, if CanVote, locks the acceptable ones and queues one vote.
+// HandleBlock decides on the confirmations of block, if CanVote. The vote leaves once all locks so far are on disk and it
+// is due. The echoes are decided only then, so that no relay can block others with a round in the future.
 func (v *Voter) HandleBlock(block *wire.Block) {
-	for _, entry := range block.Entries {
-		v.state.AddEntry(entry)
+	for _, link := range block.Proposed {
+		v.state.Equivocations.RecordEntry(link.Subject)
 	}
-	// A block from after the member's time shows that the relay is faulty, or that the vote would be stale.
-	member := v.state.member
-	if !v.CanVote(block.Header.Expiry) || block.Header.Expiry > member.Now.Time.Latest.Add(wire.ComputeVotingTime(member.Roster)) {
+	if !v.CanVote(block.Round) {
 		return
 	}
-	var vote evidence.Vote
-	for index := range block.Header.Entries {
-		if index < len(block.Entries) && v.AcceptEntry(block.Entries[index]) ||
-			index >= len(block.Entries) && v.acceptConfirmation(block.Confirmations[index-len(block.Entries)]) {
+	member := v.state.member
+	added := &pendingVote{block: block, vote: evidence.Vote{Voter: member.Self, Interval: member.Now.Time}, dueAt: block.Round}
+	for index, confirmation := range block.Confirmations {
+		if !v.acceptsConfirmation(confirmation) {
+			v.rejectItem(added, len(block.Proposed)+len(block.Repetitions)+index)
 			continue
 		}
-		vote.Reject(index)
-		v.RejectionCount++
-	}
-	v.CastVote(block, vote)
-}
-
-// CastVote signs vote with the current time, and passes it to block's relay once all locks so far are on disk.
-func (v *Voter) CastVote(block *wire.Block, vote evidence.Vote) {
-	member := v.state.member
-	vote.Voter, vote.Interval = member.Self, member.Now.Time
-	member.Roster.SignVote(block.Digest, &vote, member.Signer)
-	v.VoteCount++
-	relay, message := block.Header.Relay, &wire.Vote{BlockDigest: block.Digest, Vote: vote}
-	v.state.writes.RunAfterSync(func() { v.passVote(relay, message) })
-}
-
-// AcceptEntry reports whether the member may vote for entry, and if so has locked it.
-func (v *Voter) AcceptEntry(entry evidence.Entry) bool {
-	stream := v.state.streams[entry.GetHeader().Sender]
-	if chain.IsObsolete(stream.head, entry) {
-		ready, isReady := entry.(*evidence.Ready)
-		return isReady && v.acceptCertifiedReady(stream, ready)
-	}
-	switch entry := entry.(type) {
-	case *evidence.Opening:
-		return v.acceptOpening(stream, entry)
-	case *evidence.Batch:
-		return v.acceptBatch(stream, entry)
-	case *evidence.Ready:
-		return v.acceptReady(stream, entry)
-	}
-	return false
-}
-
-// acceptOpening echoes an opening entry that is above the promise or is the promised
-// one, and whose chain includes every ready lock and leaves room for one more link.
-func (v *Voter) acceptOpening(stream *stream, opening *evidence.Opening) bool {
-	links, isHeld := v.state.FindChain(stream.sender, opening.Predecessor.Digest)
-	head := chain.ComputeHead(stream.head, links)
-	if !isHeld || head.Position != opening.Predecessor || head.Incarnation >= opening.Incarnation {
-		return false
-	}
-	if len(links) == chain.MaxLength {
-		// The entry's link would exceed the window, and its promise would keep links from being certified.
-		return false
-	}
-	v.state.applyOpenings(stream, links)
-	if stream.fork != nil || !stream.areAllOn(links) {
-		return false
-	}
-	if stream.isOnlyPromise(opening) {
-		return true
-	}
-	rate, now := &v.openingRates[stream.sender], v.state.member.Now.Counter
-	if opening.Incarnation <= stream.promise || !rate.TryCharge(now, chain.OpeningInterval, openingBurst*chain.OpeningInterval) {
-		return false
-	}
-	stream.raisePromise(opening)
-	v.state.storePromise(opening)
-	return true
-}
-
-// isAcceptedAfter reports whether a bulletin of batch has an Accepted after latest. Then its sender is faulty, or latest is stale.
-func isAcceptedAfter(batch *evidence.Batch, latest evidence.Time) (isAfter bool) {
-	_ = evidence.ScanPackedPayload(batch.Payload, func(_ int, bulletin evidence.Bulletin) bool { // Decoding has validated it.
-		isAfter = bulletin.Accepted > latest
-		return !isAfter
-	})
-	return isAfter
-}
-
-// acceptBatch echoes a batch of the certified, promised incarnation that lies within
-// the window and overlaps no other echo lock.
-func (v *Voter) acceptBatch(stream *stream, batch *evidence.Batch) bool {
-	isOpened := batch.Opening == stream.head.Opening && batch.Incarnation == stream.head.Incarnation
-	if !isOpened || batch.Incarnation < stream.promise || stream.isFull() {
-		return false
-	}
-	// The sequence floor of a later recovery is thus above every sequence that the group can have lost.
-	// A head above the time is that of a recovery during which more than f sources were ahead.
-	if now := v.state.member.Now.Time; batch.GetLastSequence() > evidence.ComputeSequenceLimit(now.Earliest) &&
-		stream.head.LastSequence <= evidence.ComputeSequenceLimit(now.Latest) {
-		return false
-	}
-	if isAcceptedAfter(batch, v.state.member.Now.Time.Latest) {
-		return false
-	}
-	lockedBytes := int64(0)
-	for _, lock := range stream.batches {
-		if evidence.EntriesConflict(lock, batch) {
-			return false
+		stream := v.state.streams[confirmation.Sender]
+		for _, lock := range stream.locks[:stream.findLock(confirmation.Ready)+1] {
+			added.dueAt = max(added.dueAt, lock.Stamp.Latest)
 		}
-		lockedBytes += int64(lock.Size)
 	}
-	if stream.hasBatch(batch) {
+	v.limitPendingVotes(block.Header.Relay)
+	v.pending = append(v.pending, added)
+	v.state.writes.RunAfterSync(func() { added.isSynced = true })
+}
+
+// limitPendingVotes makes room for one more vote for relay. A relay that has sent further blocks does not need the oldest.
+func (v *Voter) limitPendingVotes(relay int) {
+	remainingCount := 0
+	if v.ports.IsGroupRelay(relay) {
+		remainingCount = maxInFlightCount - 1
+	}
+	for index, pending := range slices.Backward(v.pending) {
+		if pending.block.Header.Relay == relay {
+			if remainingCount--; remainingCount < 0 {
+				pending.block, v.pending = nil, slices.Delete(v.pending, index, index+1)
+				return
+			}
+		}
+	}
+}
+
+func (v *Voter) rejectItem(pending *pendingVote, index int) {
+	pending.vote.Reject(index)
+	v.RejectionCount++
+}
+
+// GetDeadline returns when Run is next due.
+func (v *Voter) GetDeadline() time.Duration { return v.deadline }
+
+// Run follows every input. It casts the votes that are due.
+func (v *Voter) Run() {
+	now := v.state.member.Now
+	v.deadline = local.Never
+	v.pending = slices.DeleteFunc(v.pending, func(pending *pendingVote) bool {
+		switch remaining := time.Duration(pending.dueAt - now.Time.Earliest); {
+		case !pending.isSynced:
+			return false
+		case !v.CanVote(pending.block.Round):
+		case remaining > 0:
+			// The lower bound of trusted time advances more slowly than the counter.
+			v.deadline = min(v.deadline, now.Counter+remaining+remaining/256+time.Microsecond)
+			return false
+		default:
+			v.castVote(pending)
+		}
 		return true
-	}
-	// A bulletin takes more than one byte, so WindowBytes also bounds the sequences.
-	roster, now := v.state.member.Roster, v.state.member.Now.Counter
-	window, cost := roster.Limits.WindowBytes, chain.ComputeByteCost(roster, int64(batch.Size))
-	fitsWindow := len(stream.batches) < chain.MaxBatchCount && lockedBytes+int64(batch.Size) <= window &&
-		batch.GetLastSequence()-stream.head.LastSequence <= uint64(window)
-	if !fitsWindow || !v.byteRates[stream.sender].TryCharge(now, cost, 2*chain.ComputeByteBurst(roster)) {
-		return false
-	}
-	v.state.lockBatch(stream, batch)
-	return true
+	})
 }
 
-// acceptReady accepts a ready entry that is not below the promise, whose chain is held,
-// and that lies on one chain with every ready lock.
-func (v *Voter) acceptReady(stream *stream, ready *evidence.Ready) bool {
-	links, isHeld := v.state.FindChain(stream.sender, ready.Digest)
-	if !isHeld {
-		return false
+func (v *Voter) castVote(pending *pendingVote) {
+	member, block := v.state.member, pending.block
+	var rivals []evidence.Delivery
+	runStart := 0
+	for index, link := range block.Proposed {
+		if index > 0 && (!pending.vote.Accepts(index-1) || !chain.IsChild(link, block.Proposed[index-1])) {
+			runStart = index
+		}
+		if !v.tryEchoProposed(pending, block.Proposed[runStart:index+1]) {
+			v.rejectItem(pending, index)
+			rivals = v.appendRivals(rivals, block, link.Ready.Sender)
+		}
 	}
-	v.state.applyOpenings(stream, links)
-	if ready.Incarnation < stream.promise || stream.isForked(ready.Incarnation) || stream.conflictsWith(links) {
-		return false
+	for index, repetition := range block.Repetitions {
+		if !v.tryEchoAgain(block, repetition) {
+			v.rejectItem(pending, len(block.Proposed)+index)
+			rivals = v.appendRivals(rivals, block, repetition.Sender)
+		}
 	}
-	v.state.lockChain(stream, links)
-	return true
+	if len(rivals) > 0 {
+		member.Send(block.Header.Relay, &wire.Supply{Purpose: wire.PurposePush, Locks: rivals})
+	}
+	member.Roster.SignVote(block.Digest, &pending.vote, member.Signer)
+	v.VoteCount++
+	v.ports.PassVote(block.Header.Relay, &wire.Vote{BlockDigest: block.Digest, Vote: pending.vote})
 }
 
-// acceptCertifiedReady accepts the head and its undelivered ancestors again. If a certificate has reached only some
-// members, neither they nor the others may be a quorum, and the relay that lacks it could then not replace it.
-func (v *Voter) acceptCertifiedReady(stream *stream, ready *evidence.Ready) bool {
-	return ready.Incarnation >= stream.promise && !stream.isForked(ready.Incarnation) &&
-		v.acceptConfirmation(wire.Confirmation{Sender: stream.sender, Ready: ready.Digest})
+// listChain returns the first lockCount locks of stream and then added. The result is valid until the next call.
+func (v *Voter) listChain(stream *stream, lockCount int, added ...*evidence.Link) []*evidence.Link {
+	clear(v.chain)
+	v.chain = append(stream.appendLinks(v.chain[:0], lockCount), added...)
+	return v.chain
 }
 
-// acceptConfirmation accepts the head and its undelivered ancestors. No promise, lock or fork forbids that.
-func (v *Voter) acceptConfirmation(confirmation wire.Confirmation) bool {
-	stream := v.state.streams[confirmation.Sender]
-	return stream.head.Height > 0 && stream.head.Digest == confirmation.Ready || stream.findCertified(confirmation.Ready) >= 0
+// tryEchoProposed decides on the last of run, a chain of fresh links of which it has echoed the others. The chain must continue from
+// a delivered or locked link, and conflict with no lock and with no echo of the same or a higher round.
+func (v *Voter) tryEchoProposed(pending *pendingVote, run []*evidence.Link) bool {
+	block, link := pending.block, run[len(run)-1]
+	stream := v.state.streams[link.Ready.Sender]
+	if !v.admitsProposer(block, stream, link.Ready.Height) || run[0].Ready.Height <= stream.delivered.Height {
+		return false
+	}
+	lockCount := stream.getIndex(run[0].Ready.Height)
+	if lockCount > len(stream.locks) || !run[0].Extends(stream.getHead(lockCount)) || stream.findRival(link.Ready.Height, link.Ready.Digest) >= 0 {
+		return false
+	}
+	links := v.listChain(stream, lockCount, run...)
+	isRestamp := len(run) == 1 && stream.echoes.hasRival(lockCount, link.Ready.Digest)
+	isEchoed := chain.FitsWindow(v.state.member.Roster, links) && v.canEcho(stream, links, block.Round) &&
+		v.admitsEntry(stream, link.Subject, pending.vote.Interval) && (!isRestamp || v.admitsRestamp(block, stream))
+	if isEchoed {
+		stream.echoes.recordEcho(links, block.Round)
+	}
+	return isEchoed
+}
+
+// tryEchoAgain echoes a locked link in a round after its own. Only a privileged proposer may ask for that while the lock is young.
+func (v *Voter) tryEchoAgain(block *wire.Block, repetition wire.Repetition) bool {
+	member, stream := v.state.member, v.state.streams[repetition.Sender]
+	index := stream.findLock(repetition.Ready)
+	isPrivileged := v.admitsProposer(block, stream, stream.delivered.Height+uint64(max(index, 0))+1)
+	if index < 0 {
+		return stream.isDeliveredHead(repetition.Ready)
+	}
+	isYoung := member.Now.Counter < stream.lockStates[index].lockedAt+member.GetFinishingTimeout()
+	links := v.listChain(stream, index+1)
+	isEchoed := (isPrivileged || !isYoung) && block.Round > links[index].Ready.Time && v.canEcho(stream, links, block.Round)
+	if isEchoed {
+		stream.echoes.recordEcho(links, block.Round)
+	}
+	return isEchoed
+}
+
+// canEcho also pauses after the replacement of a lock. Otherwise a proposer could alternate
+// two links for ever, and have the rival echoed before each confirmation of the other.
+func (v *Voter) canEcho(stream *stream, links []*evidence.Link, round evidence.Time) bool {
+	return v.state.member.Now.Counter >= stream.nextEchoAt && stream.echoes.getRivalRound(links) < round
+}
+
+// acceptsConfirmation casts the ready vote: the link is locked at the round or later, the round has not expired, and no
+// conflicting link has had an echo since. A forgotten echo precedes every such round. A delivered link has no rival.
+func (v *Voter) acceptsConfirmation(confirmation wire.Confirmation) bool {
+	member, stream := v.state.member, v.state.streams[confirmation.Sender]
+	index := stream.findLock(confirmation.Ready)
+	if index < 0 {
+		return stream.isDeliveredHead(confirmation.Ready)
+	}
+	return confirmation.Round <= stream.lockStates[index].round &&
+		member.Now.Time.Latest < confirmation.Round.Add(member.Roster.Limits.BlockLifetime) &&
+		stream.echoes.getRivalRound(v.listChain(stream, index+1)) < confirmation.Round
+}
+
+// BuildConfirmation returns the item for sender's lock at index, and whether this member would accept it in a block of round.
+func (v *Voter) BuildConfirmation(sender, index int, round evidence.Time) (confirmation wire.Confirmation, isAcceptable bool) {
+	stream := v.state.streams[sender]
+	confirmation = wire.Confirmation{Sender: sender, Ready: stream.locks[index].Ready.Digest, Round: stream.lockStates[index].round}
+	return confirmation, round < confirmation.Round.Add(v.state.member.Roster.Limits.BlockLifetime) && v.acceptsConfirmation(confirmation)
 }

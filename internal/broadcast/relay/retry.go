@@ -1,0 +1,75 @@
+package relay
+
+import (
+	"slices"
+
+	"github.com/hillcrest-clearing/quorate/evidence"
+	"github.com/hillcrest-clearing/quorate/internal/broadcast/chain"
+)
+
+// retryFailedItems queues the items of closed that have no certificate again. A stamp that has ended too early is this
+// relay's fault, and costs the sender nothing. Any other retry has the sender's locks, which a faulty relay may have kept from some voters.
+func (r *Relay) retryFailedItems(closed *tally) {
+	var rejectedSenders []int
+	entries, isMissed := map[int][]evidence.Entry{}, false
+	for index, item := range closed.items {
+		queued, isFresh := &r.queue.senders[item.sender], index < len(closed.block.Proposed)
+		if item.isCertified || !r.isItemOutstanding(closed, index) {
+			continue
+		}
+		isServed := r.isGroupRelay || item.sender == r.member.Self
+		if isFresh && closed.hasQuorum(item) {
+			if isMissed = true; isServed {
+				r.queue.addEntry(closed.block.Proposed[index].Subject)
+			}
+			continue
+		}
+		if queued.needsRepetition = queued.needsRepetition || !isFresh; isFresh {
+			link := closed.block.Proposed[index]
+			queued.failedHead, entries[item.sender] = link.GetHead(), append(entries[item.sender], link.Subject)
+		}
+		if isServed && !r.ports.IsExposed(item.sender) && !slices.Contains(rejectedSenders, item.sender) {
+			rejectedSenders = append(rejectedSenders, item.sender)
+		}
+	}
+	if isMissed {
+		r.MissCount++
+		r.arrivals.recordMiss(closed)
+	}
+	for _, sender := range rejectedSenders {
+		if !r.queue.tryAddLinks(sender, r.ports.Chains.GetCertified(sender)) {
+			r.postponeConfirmation(sender)
+			continue
+		}
+		for _, entry := range entries[sender] {
+			if r.queue.tryChargeRepeat(sender, repeatTime, chain.GetPayloadSize(entry)) {
+				r.queue.addEntry(entry)
+			}
+		}
+		r.QueueConfirmation(sender)
+	}
+}
+
+func (r *Relay) postponeConfirmation(sender int) {
+	if len(r.postponed) == 0 {
+		r.postponedUntil = r.member.Now.Counter + linkTime
+	}
+	if !slices.Contains(r.postponed, sender) {
+		r.postponed = append(r.postponed, sender)
+	}
+}
+
+// isItemOutstanding reports whether no other certificate has settled the item of closed at index, or made it needless.
+func (r *Relay) isItemOutstanding(closed *tally, index int) bool {
+	sender := closed.items[index].sender
+	if index < len(closed.block.Proposed) {
+		return !chain.IsObsolete(r.ports.Chains.GetHead(sender), closed.block.Proposed[index].Subject)
+	}
+	// A certificate of this or a later block has queued a step of its own.
+	locks := r.ports.Chains.GetCertified(sender)
+	if len(locks) == 0 {
+		return false
+	}
+	certificate := locks[len(locks)-1].Certificate
+	return certificate.Relay != r.member.Self || certificate.Expiry < closed.block.Header.Expiry
+}

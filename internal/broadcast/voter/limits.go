@@ -1,0 +1,133 @@
+package voter
+
+import (
+	"time"
+
+	"github.com/hillcrest-clearing/quorate/evidence"
+	"github.com/hillcrest-clearing/quorate/internal/broadcast/chain"
+	"github.com/hillcrest-clearing/quorate/internal/ratelimit"
+	"github.com/hillcrest-clearing/quorate/internal/wire"
+)
+
+// The rules of this file decide who may propose what. Agreement depends on none of them.
+
+const (
+	// openingBurst is the number of a sender's opening entries that a voter echoes without a pause.
+	openingBurst = 8
+	// restampBurst is the number of times that a relay may replace a sender's fresh link without a pause. Each
+	// can leave a hidden certificate, which costs the next relay one block.
+	restampBurst = 4
+	// rivalByteTime is the time in which a sender's budget earns one byte of the locks that are sent to its proposers.
+	rivalByteTime = 8 * time.Microsecond
+)
+
+type senderLimits struct {
+	byteRate, openingRate, restampRate, rivalRate ratelimit.Bucket
+	// Until claimedUntil, the group's relay is not privileged while claimedHeight, which the sender has proposed itself, is undelivered.
+	claimedHeight uint64
+	claimedUntil  time.Duration
+}
+
+// StartTerm gives a new relay what its predecessor has used or forfeited.
+func (v *Voter) StartTerm() {
+	for sender := range v.limits {
+		v.limits[sender].claimedUntil, v.limits[sender].restampRate = 0, ratelimit.Bucket{}
+	}
+}
+
+// isPrivileged reports whether proposer may propose fresh links of stream.
+func (v *Voter) isPrivileged(proposer int, stream *stream) bool {
+	limits := &v.limits[stream.sender]
+	isClaimed := v.state.member.Now.Counter < limits.claimedUntil && stream.delivered.Height < limits.claimedHeight
+	return proposer == stream.sender || !isClaimed && v.ports.IsGroupRelay(proposer)
+}
+
+// admitsProposer is isPrivileged for block's item at height. A sender that relays for itself thus excludes a relay that would outbid it.
+func (v *Voter) admitsProposer(block *wire.Block, stream *stream, height uint64) bool {
+	if member, proposer := v.state.member, block.Header.Relay; proposer == stream.sender && !v.ports.IsGroupRelay(proposer) {
+		v.limits[proposer].claimedHeight, v.limits[proposer].claimedUntil = height, member.Now.Counter+member.Roster.ComputeVotingTime()
+	}
+	return v.isPrivileged(block.Header.Relay, stream)
+}
+
+func (v *Voter) admitsRestamp(block *wire.Block, stream *stream) bool {
+	member := v.state.member
+	return block.Header.Relay == stream.sender ||
+		v.limits[stream.sender].restampRate.TryCharge(member.Now.Counter, member.RelayTimeout, restampBurst*member.RelayTimeout)
+}
+
+// CanPropose reports whether this member would echo its own fresh link of sender.
+func (v *Voter) CanPropose(sender int) bool {
+	member, stream := v.state.member, v.state.streams[sender]
+	return v.isPrivileged(member.Self, stream) && member.Now.Counter >= stream.nextEchoAt
+}
+
+// AdmitsEntry reports whether entry, which continues its sender's chain, is within that sender's limits now.
+func (v *Voter) AdmitsEntry(entry evidence.Entry) bool {
+	v.state.Equivocations.RecordEntry(entry)
+	return v.admitsEntry(v.state.streams[entry.GetHeader().Sender], entry, v.state.member.Now.Time)
+}
+
+// admitsEntry charges the sender's rates once for entry, which the member has held since arrival.
+func (v *Voter) admitsEntry(stream *stream, entry evidence.Entry, arrival evidence.Interval) bool {
+	seen := v.state.Equivocations.findEntry(entry)
+	if seen != nil && seen.admittedAt != 0 && seen.admittedAt <= arrival.Latest {
+		return true
+	}
+	roster, now, limits := v.state.member.Roster, v.state.member.Now.Counter, &v.limits[stream.sender]
+	var isAdmitted bool
+	if batch, isBatch := entry.(*evidence.Batch); isBatch {
+		// The sequence floor of a later recovery is thus above every sequence that the group can have lost.
+		// A head above the time is that of a recovery during which more than f sources were ahead.
+		isAboveTime := batch.GetLastSequence() > evidence.ComputeSequenceLimit(arrival.Earliest) &&
+			stream.delivered.LastSequence <= evidence.ComputeSequenceLimit(arrival.Latest)
+		isAdmitted = !isAboveTime && !isAcceptedAfter(batch, arrival.Latest) &&
+			limits.byteRate.TryCharge(now, chain.ComputeByteCost(roster, int64(batch.Size)), 2*chain.ComputeByteBurst(roster))
+	} else {
+		isAdmitted = limits.openingRate.TryCharge(now, chain.OpeningInterval, openingBurst*chain.OpeningInterval)
+	}
+	if isAdmitted && seen != nil {
+		seen.admittedAt = arrival.Latest
+	}
+	return isAdmitted
+}
+
+// isAcceptedAfter reports whether a bulletin of batch has an Accepted after latest. Then its sender is faulty, or latest is stale.
+func isAcceptedAfter(batch *evidence.Batch, latest evidence.Time) (isAfter bool) {
+	_ = evidence.ScanPackedPayload(batch.Payload, func(_ int, bulletin evidence.Bulletin) bool { // Decoding has validated it.
+		isAfter = bulletin.Accepted > latest
+		return !isAfter
+	})
+	return isAfter
+}
+
+// appendRivals follows the rejection of an echo of sender in block. It appends the locks that its privileged
+// relay may lack: those from the first that conflicts with the item, up to the certificate of their round.
+func (v *Voter) appendRivals(rivals []evidence.Delivery, block *wire.Block, sender int) []evidence.Delivery {
+	member, stream, rate := v.state.member, v.state.streams[sender], &v.limits[sender].rivalRate
+	index := findBlockingLock(stream, block)
+	if index < 0 || block.Header.Relay == member.Self || !v.isPrivileged(block.Header.Relay, stream) || rate.GetDebt(member.Now.Counter) > 0 {
+		return rivals
+	}
+	locks := stream.locks[:stream.countRankingLocks(index)]
+	rate.Charge(member.Now.Counter, member.Timing.MinCycleTime+rivalByteTime*time.Duration(chain.SumPayloadSizes(chain.UnwrapLinks(locks))))
+	return append(rivals, locks...)
+}
+
+// findBlockingLock returns the index of a lock of stream that may conflict with an echo item of block, or -1.
+func findBlockingLock(stream *stream, block *wire.Block) int {
+	for _, link := range block.Proposed {
+		if ready := link.Ready; ready.Sender == stream.sender && ready.Height > stream.delivered.Height {
+			if index := stream.findRival(ready.Height, ready.Digest); index >= 0 || ready.Height == stream.delivered.Height+1 {
+				return index
+			}
+			return stream.findRival(ready.Height-1, ready.Predecessor)
+		}
+	}
+	for _, repetition := range block.Repetitions {
+		if repetition.Sender == stream.sender && stream.findLock(repetition.Ready) < 0 {
+			return len(stream.locks) - 1
+		}
+	}
+	return -1
+}
