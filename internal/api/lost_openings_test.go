@@ -32,7 +32,7 @@ func TestExportNeedsNoLostOpeningEntry(t *testing.T) {
 		plan.period = &exportPeriod{end: epochCheckpoint{Checkpoint: end, part: plan.parts[0]}}
 		var export bytes.Buffer
 		requireNoError(t, plan.writeExport(t.Context(), &export))
-		expectEqual(t, "the export has the lost entry", bytes.Contains(export.Bytes(), lost[0].Ready.Signature[:]), false)
+		expectEqual(t, "the export has the lost entry", bytes.Contains(export.Bytes(), lost[0].GetOpening().Signature[:]), false)
 		var bodies []string
 		requireValue(first.File.VerifyExport(&export, func(_ *evidence.Roster, bulletin *evidence.ExportedBulletin) error {
 			bodies = append(bodies, string(bulletin.Body))
