@@ -113,7 +113,7 @@ func (c *Controller) ChargeMessage(now time.Duration, peer int, kind wire.Kind, 
 		c.chargeControl(now, peer, EstimateCost(size, work.SignatureCount))
 	}
 	if submit, isSubmit := work.Message.(*wire.Submit); isSubmit && c.isRelay(c.self) {
-		c.chargeControl(now, peer, estimateChainCost(submit.Entries...))
+		c.chargeControl(now, peer, time.Duration(len(submit.Entries))*chainCost)
 	}
 	c.chargeUnsolicited(now, peer, kind, size, work.IsInvalid)
 }

@@ -43,7 +43,7 @@ func (c *Controller) RecordSent(now time.Duration, peer int, message wire.Messag
 	if block, isBlock := message.(*wire.Block); isBlock {
 		for _, link := range block.Proposed {
 			c.refundEntry(now, link.Subject, nil)
-			c.chargeControl(now, link.Ready.Sender, -estimateChainCost(link.Subject))
+			c.chargeControl(now, link.Ready.Sender, -chainCost)
 		}
 		for _, lock := range block.Locks {
 			c.refundEntry(now, lock.Subject, lock.Certificate)

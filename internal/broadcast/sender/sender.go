@@ -47,6 +47,8 @@ type proposal struct {
 	isSubmitted bool
 	// wasLocked is true once subject has had a link with an echo certificate.
 	wasLocked bool
+	// isConfirmed is true while the delivery of subject waits only for the order across senders.
+	isConfirmed bool
 }
 
 // pipeline is the undelivered part of the current incarnation.
@@ -204,6 +206,9 @@ func (s *Sender) HandleConfirmed(link *evidence.Link) {
 	s.opener.recordLink(link)
 	s.submitter.recordProgress()
 	s.orphans = slices.DeleteFunc(s.orphans, func(batch *evidence.Batch) bool { return batch.Digest == link.Ready.Subject })
+	for _, pending := range s.proposals {
+		pending.isConfirmed = pending.isConfirmed || pending.subject.GetHeader().Digest == link.Ready.Subject
+	}
 	if s.opening != nil && link.Ready.Height > s.opening.Predecessor.Height && link.Ready.Opening != s.opening.Digest {
 		s.abandonIncarnation()
 	}
@@ -242,7 +247,7 @@ func (s *Sender) finishWait() {
 // batches is known once the next opening entry is delivered.
 func (s *Sender) abandonIncarnation() {
 	for _, pending := range s.proposals {
-		if batch, isBatch := pending.subject.(*evidence.Batch); isBatch {
+		if batch, isBatch := pending.subject.(*evidence.Batch); isBatch && !pending.isConfirmed {
 			s.orphans = append(s.orphans, batch)
 		}
 	}
