@@ -36,9 +36,15 @@ func (s *Store) CommitAndNotify(writes []Write, onSync func()) error {
 	_, _, s.confirmedFrameIndex = writer.log.GetPosition()
 	s.version.Store(&superblock.StoreVersion{Lineage: s.GetVersion().Lineage, CommitCount: s.confirmedFrameIndex, IsSynced: true})
 	s.commitCount.Add(1)
-	completePrevious := s.startAppend(writer, writes)
+	completePrevious := *s.pendingAppend.Load()
+	hasDeliveries := s.queueAppend(writer, writes)
 	onSync()
-	completePrevious() // At most two commits wait in memory for the archive.
+	if hasDeliveries {
+		if hasWaiters := s.deliveries.notifyWaiters(); !hasWaiters { // A waiter reads, and so does the work without another wake-up.
+			go s.completeAppend()
+		}
+		completePrevious() // At most two commits wait in memory for the archive.
+	}
 	if next := writer.log.RotateFiles(writes); next != nil {
 		s.completeAppend() // The checkpoint replaces the log frames of these deliveries.
 		writer.isIndexFull.Store(false)
@@ -49,8 +55,8 @@ func (s *Store) CommitAndNotify(writes []Write, onSync func()) error {
 	return nil
 }
 
-// startAppend makes the deliveries of the synced writes visible to reads, and returns a function that completes the previous append.
-func (s *Store) startAppend(writer *writer, writes []Write) (completePrevious func()) {
+// queueAppend makes the deliveries of the synced writes visible to reads.
+func (s *Store) queueAppend(writer *writer, writes []Write) (hasDeliveries bool) {
 	var lists [][]evidence.Delivery
 	timeFloor := s.GetTimeFloor()
 	for index := range writes {
@@ -62,21 +68,18 @@ func (s *Store) startAppend(writer *writer, writes []Write) (completePrevious fu
 		}
 	}
 	if lists == nil {
-		return func() {}
+		return false
 	}
-	completePrevious = *s.pendingAppend.Load()
-	complete := sync.OnceFunc(func() {
+	completePrevious := *s.pendingAppend.Load()
+	s.pendingAppend.Store(new(sync.OnceFunc(func() {
 		completePrevious()
 		for _, deliveries := range lists {
 			writer.archive.appendDeliveries(deliveries)
 		}
 		writer.isIndexFull.Store(writer.archive.getMemtableCount() >= s.tuning.maxMemtableCount)
-	})
-	s.pendingAppend.Store(&complete)
+	})))
 	s.timeFloor.Store(int64(timeFloor))
-	go complete()
-	s.deliveries.notifyWaiters()
-	return completePrevious
+	return true
 }
 
 // completeAppend returns once the archive has all synced deliveries. It precedes every read, and does the work itself if nobody has started it.

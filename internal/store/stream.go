@@ -199,11 +199,12 @@ func (s *changeSignal) getChannel() <-chan struct{} {
 	return s.channel
 }
 
-func (s *changeSignal) notifyWaiters() {
+func (s *changeSignal) notifyWaiters() (hasWaiters bool) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if s.channel != nil {
+	if hasWaiters = s.channel != nil; hasWaiters {
 		close(s.channel)
 		s.channel = nil
 	}
+	return hasWaiters
 }
