@@ -60,3 +60,22 @@ No item in that profile exceeds an eighth. The largest are streaming, with its t
 
 **A burst** of 10,000 spends about 50 ms in decoding and 20 ms in admission, by the same profile. The rest is [blocks](bulk.md).
 Bursts and large bodies got no change of their own.
+
+## The append leaves the commit
+
+`BenchmarkCommitStages` commits one two-phase block of 12 bulletins at 61 members, with one waiting stream and warm caches. These are medians and p99 in µs from
+the start of the commit, on tmpfs, so without the device: three alternating runs of 5,000 blocks, on 32 AMD EPYC threads at a load average of about 16.
+
+| Design | Votes may leave | Commit returns | Last record streamed |
+| --- | --- | --- | --- |
+| The commit appends, and then wakes the streams | 13 to 15 / 65 to 74 | 44 to 52 / 210 to 272 | 62 to 71 / 393 to 421 |
+| It wakes a goroutine and the streams before the votes | 35 to 36 / 157 to 215 | 35 to 37 / 176 to 230 | 92 to 97 / 690 to 777 |
+| It wakes the streams after the votes, and the first one appends; a goroutine only if none waits (kept) | 13 to 14 / 63 to 69 | 24 / 88 to 94 | 59 to 62 / 343 to 398 |
+
+The second row is from a busier minute, in which the first had 16 to 21, 54 to 68 and 74 to 95. A wake-up costs the waker about 11 µs in this VM, as much as
+all the work before the sync, so it must follow the votes and happen once. The larger gain is not in the table: the append needs the archive's mutex, for which a commit
+waited behind every search of the memtable. Now only the return of the commit after the next does.
+
+**Wrong guess.** The store looked like a part of the unexplained milliseconds. All of it is 60 µs a block. The write and the sync of 12 kB add 183 / 375 µs on this
+virtual disk, and `RWF_DSYNC` again gains nothing (184 / 365). The sync mark takes 4 / 20. A ring of decoded records could save at most the 4 µs in which a stream
+copies and parses its links, and was not built. Inside the store a body is copied four times: to the log frame, the archive's buffer, and a stream's window and frame.

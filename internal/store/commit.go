@@ -26,6 +26,7 @@ func (s *Store) CommitAndNotify(writes []Write, onSync func()) error {
 	if err := writer.archive.checkWrites(writer.heads, writes); err != nil {
 		return fmt.Errorf("commit: %w", err)
 	}
+	writes = writer.addReadyLocks(writes)
 	if err := writer.logWrites(writes); err != nil {
 		return err
 	}

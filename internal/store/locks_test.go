@@ -91,7 +91,7 @@ func loadFirstReleaseDirectory(t *testing.T) *vfs.MemFS {
 	return memory
 }
 
-func TestReadyLocksOfTheFirstReleaseAreRecoveredInFull(t *testing.T) {
+func TestReadyLocksOfTheFirstReleaseAreRecoveredInFullAndSurviveSnapshots(t *testing.T) {
 	t.Parallel()
 	requireThreePhases(t)
 	offloadName := formatFileName(offloadPrefix, 0)
@@ -110,7 +110,7 @@ func TestReadyLocksOfTheFirstReleaseAreRecoveredInFull(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			memory := loadFirstReleaseDirectory(t)
 			test.damage(t, memory)
-			for start := range 2 {
+			for start := range 4 {
 				store := openTestStore(t, memory)
 				state, err := store.Recover()
 				requireNoError(t, err)
@@ -125,6 +125,10 @@ func TestReadyLocksOfTheFirstReleaseAreRecoveredInFull(t *testing.T) {
 				}
 				if names := listTestFiles(t, memory, offloadPrefix); len(names) > 0 {
 					t.Errorf("offload files are %q, expected none", names)
+				}
+				for range start { // The first snapshot can be only in the log, and the second follows a checkpoint.
+					waitUntil(t, "the last checkpoint ends", store.writer.Load().log.IsSpareReady)
+					requireNoError(t, store.Commit([]Write{{IsSnapshot: true}}))
 				}
 				memory = memory.CrashClone(vfs.CrashCloneCfg{})
 			}

@@ -55,7 +55,7 @@ type State struct {
 	// Heads is indexed by sender.
 	Heads []evidence.Head
 	// Locks has nothing at or below a sender's head. Certified has one chain for each sender. Links
-	// has the complete ready locks that an earlier release left, until a commit has a snapshot.
+	// has the complete ready locks that an earlier release left, which the store keeps across snapshots.
 	Locks
 }
 

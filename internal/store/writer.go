@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -25,6 +26,8 @@ type writer struct {
 
 	// heads includes the commits that the archive has yet to append. commitMutex guards it.
 	heads []evidence.Head
+	// readyLocks are the Locks.Links of the recovery. Every snapshot keeps them.
+	readyLocks []*evidence.Link
 	// isIndexFull is true from an append that fills the memtable until the next rotation of the log.
 	isIndexFull atomic.Bool
 
@@ -81,7 +84,7 @@ func startWriter(archive *archive, loaded manifest, start *replayResult) (*write
 	if err := w.deleteOffloadFiles(); err != nil {
 		return nil, err
 	}
-	w.heads = archive.getProgress().heads
+	w.heads, w.readyLocks = archive.getProgress().heads, slices.Clone(start.Locks.Links)
 	var err error
 	if w.syncMark, err = archive.directory.openFile(syncMarkPrefix, 0); err != nil {
 		return nil, fmt.Errorf("open sync mark: %w", err)
@@ -124,6 +127,20 @@ func (w *writer) performWrite(operation string, write func() error) error {
 		return failure
 	}
 	return nil
+}
+
+// addReadyLocks returns writes with w.readyLocks in each snapshot. It does not modify writes.
+func (w *writer) addReadyLocks(writes []Write) []Write {
+	if len(w.readyLocks) == 0 {
+		return writes
+	}
+	writes = slices.Clone(writes)
+	for index := range writes {
+		if writes[index].IsSnapshot {
+			writes[index].Links = w.readyLocks
+		}
+	}
+	return writes
 }
 
 // logWrites makes writes durable.
