@@ -83,7 +83,8 @@ func (s *Store) queueAppend(writer *writer, writes []Write) (hasDeliveries bool)
 	return true
 }
 
-// completeAppend returns once the archive has all synced deliveries. It precedes every read, and does the work itself if nobody has started it.
+// completeAppend returns once the archive has all synced deliveries. It
+// precedes every read, and does the work itself if nobody has started it.
 func (s *Store) completeAppend() { (*s.pendingAppend.Load())() }
 
 // pauseCommits locks commitMutex. Nothing is appended to the archive from its return until the caller unlocks it.

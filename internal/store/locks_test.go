@@ -75,7 +75,8 @@ func TestEchoCertificateIsNoEvidenceOfADelivery(t *testing.T) {
 }
 
 // loadFirstReleaseDirectory returns a directory that release f8b9345 wrote. Each sender has a delivered opening entry, and an echo lock and
-// a ready lock of one batch. The ready locks of senders 0 and 1 are in one offload file, that of 2 in the snapshot, and that of 3 in the log.
+// a ready lock of one batch. The ready locks of senders 0 and 1 are in one offload file, that of 2 in the snapshot,
+// and that of 3 in the log.
 func loadFirstReleaseDirectory(t *testing.T) *vfs.MemFS {
 	t.Helper()
 	archive, err := zip.OpenReader("testdata/ready-locks-f8b9345.zip")
@@ -114,8 +115,10 @@ func TestReadyLocksOfTheFirstReleaseAreRecoveredInFullAndSurviveSnapshots(t *tes
 				store := openTestStore(t, memory)
 				state, err := store.Recover()
 				requireNoError(t, err)
-				if count := store.GetStats().DamageCount; start == 0 && count != uint64(test.lostCount) || len(state.Links) != 4-test.lostCount {
-					t.Fatalf("start %d: DamageCount is %d with %d locks, expected %d lost of 4", start, count, len(state.Links), test.lostCount)
+				count := store.GetStats().DamageCount
+				if start == 0 && count != uint64(test.lostCount) || len(state.Links) != 4-test.lostCount {
+					t.Fatalf("start %d: DamageCount is %d with %d locks, expected %d lost of 4",
+						start, count, len(state.Links), test.lostCount)
 				}
 				for index, link := range state.Links {
 					sender := index + test.lostCount

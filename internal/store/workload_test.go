@@ -271,7 +271,8 @@ func (w *workload) generatePendingLocks(state State) (locks Locks) {
 	for _, lock := range state.Certified {
 		if lock.Ready.Sender != sender {
 			continue
-		} else if w.random.IntN(4) == 0 {
+		}
+		if w.random.IntN(4) == 0 {
 			return Locks{Certified: []evidence.Delivery{certifyLock(lock.Link, w.now+1)}}
 		} else if w.random.IntN(4) == 0 {
 			break
@@ -280,7 +281,8 @@ func (w *workload) generatePendingLocks(state State) (locks Locks) {
 	}
 	if w.random.IntN(5) == 0 {
 		head.Incarnation++
-		first, second := testGroup.SignBatch(sender, head, w.now, w.generateContent()), testGroup.SignBatch(sender, head, w.now+1, w.generateContent())
+		first := testGroup.SignBatch(sender, head, w.now, w.generateContent())
+		second := testGroup.SignBatch(sender, head, w.now+1, w.generateContent())
 		return Locks{Equivocations: []evidence.Equivocation{{First: first.StripPayload(), Second: second}}}
 	}
 	for remaining := 1 + w.random.IntN(3); remaining > 0; remaining-- {
