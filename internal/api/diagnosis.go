@@ -187,8 +187,11 @@ func (d *diagnoser) diagnoseReadiness() {
 		d.addError("key_removed", fmt.Sprintf("This node's key is not in the roster of epoch %d. It only serves its records.",
 			state.AdoptedEpoch), "If the key was replaced, install the new node key and restart the node.")
 	case state.IsSealed && health.HasQuorum && health.HasTime && len(state.AwaitedPeers) == 0:
-		d.addError("epoch_closing", "The group is closing its epoch, and publishes wait.",
-			"Wait. If this lasts, check that a quorum of members is caught up and has trusted time.")
+		summary := "The group is closing its epoch, and publishes wait."
+		if state.IsUpgrading {
+			summary = "The group is closing the epoch of an earlier release, and publishes wait."
+		}
+		d.addError("epoch_closing", summary, "Wait. If this lasts, check that a quorum of members is caught up and has trusted time.")
 	case !health.HasQuorum:
 		reachableCount := 0
 		for _, peer := range d.state.peers {
@@ -196,10 +199,13 @@ func (d *diagnoser) diagnoseReadiness() {
 				reachableCount++
 			}
 		}
+		action := "Check this host's network and peer_listen, then the unreachable members. The node resumes by itself."
+		if state.IsUpgrading {
+			action = "The epoch is that of an earlier release: upgrade the unreachable members, since other releases cannot connect. " + action
+		}
 		d.addError("no_quorum", fmt.Sprintf("This node reaches %d of %d members, itself included, and needs %d. "+
 			"It refuses to publish, and its streams are not live.",
-			reachableCount, d.status.MemberCount, d.status.QuorumSize),
-			"Check this host's network and peer_listen, then the unreachable members. The node resumes by itself.")
+			reachableCount, d.status.MemberCount, d.status.QuorumSize), action)
 	case !health.HasTime:
 		d.addError("time_unavailable", "This node has no trusted time, so it refuses time requests and publishes.",
 			formatSentence(d.status.Time.Refusal))

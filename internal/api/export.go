@@ -73,11 +73,6 @@ func (s *Server) planExport(ctx context.Context, query *parameters) (*exportPlan
 		plan.waitForCurrentSecond(ctx)
 	}
 	bounds := evidence.SequenceRange{First: first, Last: last}
-	storedSequences := history.ListLastSequences(plan.parts)
-	isSelected := func(sender int) bool { return senders[sender] && last > storedSequences[sender] }
-	if err := s.checkUnsettledLocks(query, isSelected, plan.common.TimeRange); err != nil {
-		return nil, err
-	}
 	var period *exportPeriod
 	var err error
 	if !hasSequenceBound { // The ranges are read afterwards, so that they reach a new checkpoint.

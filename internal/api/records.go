@@ -61,9 +61,6 @@ func readFromHistory[T any](
 	switch result, err = read(sender, sequence); {
 	case errors.Is(err, store.ErrNotFound) && query.completeness == nil:
 		err = errMustConfirm
-	case errors.Is(err, store.ErrNotFound) && !query.completeness.MayBePartial && s.history.IsUnsettled(sender, sequence):
-		err = newProblem(client.CodeCatchingUp, "a member that has not upgraded may have delivered %s/%d under the first release: "+
-			"retry once that member or the sender runs, or after a change of the roster", name, sequence)
 	case errors.Is(err, store.ErrNotFound):
 		err = newNotDeliveredProblem(name, sequence, query.completeness)
 	case err != nil:
@@ -134,8 +131,7 @@ type pageTrailer struct {
 // follow the old ones, so the last page covers whatever the store had when the first was read.
 func (s *Server) readPage(ctx context.Context, query *parameters, storeQuery *store.Query) (store.Page, error) {
 	mustConfirm := query.completeness == nil && storeQuery.PageToken == ""
-	isLookup := isIDLookup(storeQuery.Filter)
-	if mustConfirm && !isLookup {
+	if mustConfirm && !isIDLookup(storeQuery.Filter) {
 		return store.Page{}, errMustConfirm
 	}
 	if query.completeness == nil {
@@ -143,16 +139,12 @@ func (s *Server) readPage(ctx context.Context, query *parameters, storeQuery *st
 			return store.Page{}, err
 		}
 	}
-	isSelected := func(sender int) bool { return storeQuery.Sender == nil || *storeQuery.Sender == sender }
-	lockError := s.checkUnsettledLocks(query, isSelected, storeQuery.Range)
 	page, err := s.history.Query(ctx, *storeQuery)
 	switch {
 	case isCursorError(err):
 		err = fmt.Errorf("parameter page_token is %.100q: %w: start again without page_token", storeQuery.PageToken, err)
 	case err == nil && mustConfirm && len(page.Records) == 0:
 		return page, errMustConfirm
-	case err == nil && lockError != nil && (!isLookup || len(page.Records) == 0):
-		err = lockError
 	case err == nil:
 		return page, nil
 	}

@@ -1,6 +1,8 @@
 package broadcast
 
 import (
+	"slices"
+
 	"github.com/hillcrest-clearing/quorate/evidence"
 	"github.com/hillcrest-clearing/quorate/internal/broadcast/catchup"
 )
@@ -20,36 +22,18 @@ func (e *Engine) Seal() {
 	e.roles.poll.Reset()
 }
 
-// FetchCertified has the links up to heights, which is indexed by sender, fetched from peer.
-func (e *Engine) FetchCertified(now Now, peer int, heights []uint64) {
-	e.applyInput(now, func() { e.roles.fetcher.RecordClaim(peer, catchup.Claim{Heights: heights, IsSealed: true}) })
+// FetchDeliveries has the links up to heights, which is indexed by sender, fetched from peer, which has delivered them.
+func (e *Engine) FetchDeliveries(now Now, peer int, heights []uint64) {
+	e.applyInput(now, func() { e.roles.fetcher.RecordClaim(peer, catchup.Claim{Heights: heights, IsDelivered: true, IsSealed: true}) })
 }
 
 // NeedsRecovery reports whether the member has merged the backups of a restored group, which must close the epoch.
 func (v View) NeedsRecovery() bool { return v.roles.rejoin.NeedsRecovery() }
 
-// ListStoredChains returns, for each sender, the position of its delivered head and of each certified link above it.
-// It returns nil unless the member has rejoined or NeedsRecovery, and all of them are on disk.
-func (v View) ListStoredChains() [][]evidence.Position {
-	if !v.IsRejoined() && !v.NeedsRecovery() || v.GetUnsyncedBytes() > 0 {
-		return nil
-	}
-	return v.ListCertifiedChains()
-}
+// HasStoredChains reports whether the member has rejoined or NeedsRecovery, and has the links of GetChain on disk.
+func (v View) HasStoredChains() bool { return (v.IsRejoined() || v.NeedsRecovery()) && v.GetUnsyncedBytes() == 0 }
 
-// ListCertifiedChains is ListStoredChains without its conditions.
-func (v View) ListCertifiedChains() (chains [][]evidence.Position) {
-	for sender := range v.roles.member.Roster.GetMemberCount() {
-		var positions []evidence.Position
-		for _, link := range v.roles.state.GetCertified(sender) {
-			predecessor := link.GetHead().Position
-			predecessor.Height, predecessor.Digest = link.Ready.Height-1, link.Ready.Predecessor
-			if batch := link.GetBatch(); batch != nil {
-				predecessor.LastSequence = batch.FirstSequence - 1
-			}
-			positions = append(positions, predecessor)
-		}
-		chains = append(chains, append(positions, v.roles.state.GetHead(sender).Position))
-	}
-	return chains
+// GetChain returns sender's delivered head, and a copy of the locks above it.
+func (v View) GetChain(sender int) (head evidence.Head, locks []evidence.Delivery) {
+	return v.roles.state.GetDeliveredHead(sender), slices.Clone(v.roles.state.GetCertified(sender))
 }

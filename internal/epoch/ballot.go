@@ -10,8 +10,11 @@ import (
 // ballot is the only ballot in which the member still signs.
 type ballot struct {
 	// expiry names the ballot. It starts one block lifetime earlier.
-	expiry      evidence.Time
-	hasProposed bool
+	expiry           evidence.Time
+	hasProposed      bool
+	hasRequestedTips bool
+	// hasFailed is true if the links of the proposal could not be stored.
+	hasFailed bool
 	// prepared is the proposal that the member has prepared, or nil.
 	prepared     *Proposal
 	hasCommitted bool
@@ -41,7 +44,7 @@ func (c *Closer) computeBallotInterval() time.Duration {
 // canSign has the bounds of a vote on a block: all signatures of a ballot fall within one block lifetime.
 func (c *Closer) canSign() bool {
 	now, expiry := c.now.Time, c.ballot.expiry
-	return c.chains != nil && c.now.HasTime && now.Latest < expiry && expiry <= now.Earliest.Add(c.Roster.Limits.BlockLifetime)
+	return c.senders != nil && c.now.HasTime && now.Latest < expiry && expiry <= now.Earliest.Add(c.Roster.Limits.BlockLifetime)
 }
 
 func (c *Closer) advanceBallot() {
@@ -52,8 +55,13 @@ func (c *Closer) advanceBallot() {
 	if expiry := (now - now%interval).Add(c.Roster.Limits.BlockLifetime); c.now.HasTime && expiry > c.ballot.expiry {
 		c.startBallot(expiry, now%interval < interval/4)
 	}
-	// In the first quarter of a ballot, the members hear each other's tickets, heights and certificates.
-	if c.canSign() && now >= c.ballot.expiry.Add(-c.Roster.Limits.BlockLifetime)+interval/4 {
+	// In the first quarter of a ballot, the members hear each other's tickets, chains and certificates.
+	elapsed := now - c.ballot.expiry.Add(-c.Roster.Limits.BlockLifetime)
+	if c.canSign() && elapsed >= interval/8 && !c.ballot.hasRequestedTips {
+		c.ballot.hasRequestedTips = true
+		c.requestMissingTips()
+	}
+	if c.canSign() && elapsed >= interval/4 {
 		c.prepareProposal()
 		c.commitProposal()
 	}
@@ -63,6 +71,9 @@ func (c *Closer) advanceBallot() {
 // startBallot draws a ticket only if the others can hear of it before they choose a proposer.
 func (c *Closer) startBallot(expiry evidence.Time, isInTime bool) {
 	c.ballot = ballot{expiry: expiry}
+	for sender := range c.senders {
+		c.senders[sender].proposed, c.senders[sender].isRequested = Chain{}, false
+	}
 	status := &Status{Ballot: expiry}
 	if isInTime && c.canSign() {
 		status.Ticket = c.Lottery.DrawTicket(computeTerm(expiry))
@@ -97,7 +108,7 @@ func (c *Closer) findProposer() *peerState {
 
 func (c *Closer) prepareProposal() {
 	// A ballot needs a quorum anyway. On slow hosts, members that chose among fewer tickets would prepare different proposals.
-	if c.ballot.prepared != nil || c.countParticipants() < c.Roster.GetQuorumSize() {
+	if c.ballot.prepared != nil || c.ballot.hasFailed || c.countParticipants() < c.Roster.GetQuorumSize() {
 		return
 	}
 	proposer := c.findProposer()
@@ -107,7 +118,10 @@ func (c *Closer) prepareProposal() {
 			c.sendMessage(AllPeers, proposal)
 		}
 	}
-	if proposer != nil && proposer.proposal != nil && c.acceptsProposal(proposer.proposal) {
+	if proposer == nil || proposer.proposal == nil || !c.acceptsProposal(proposer.status.Ticket.Member, proposer.proposal) {
+		return
+	}
+	if c.ballot.hasFailed = !c.storeChains(proposer.proposal.Terms.Heads); !c.ballot.hasFailed {
 		c.ballot.prepared = proposer.proposal
 		c.castVote(PhasePrepare, BuildPrepareBlock(c.Roster, c.ballot.prepared.Terms, c.ballot.expiry))
 	}
@@ -119,13 +133,13 @@ func (c *Closer) buildProposal() *Proposal {
 	if proposal.Certificate != nil {
 		return proposal
 	}
-	if proposal.Successor.Roster.IsSelfSuccessor {
+	if proposal.getReason() == ReasonRecovery {
 		if proposal.Successor = c.buildRecoverySuccessor(); proposal.Successor == nil {
 			return nil
 		}
 	}
 	proposal.Terms = &evidence.ClosingTerms{
-		Successor: proposal.Successor.Roster.GetDigest(), Heads: c.extendHeads(c.listHeads()), Pins: c.listPins(),
+		Successor: proposal.Successor.Roster.GetDigest(), Heads: c.proposeHeads(), Pins: c.listPins(),
 	}
 	return proposal
 }
@@ -139,11 +153,11 @@ func (c *Closer) countParticipants() (count int) {
 	return count
 }
 
-// acceptsProposal is the prepare rule. A prepare certificate shows that the terms cover the sealed heights of a quorum,
+// acceptsProposal is the prepare rule. A prepare certificate shows that the terms cover the sealed locks of a quorum,
 // and so every link that any member can deliver, and that honest members hold their heads.
-func (c *Closer) acceptsProposal(proposal *Proposal) bool {
+func (c *Closer) acceptsProposal(proposer int, proposal *Proposal) bool {
 	return proposal.Ballot == c.ballot.expiry && proposal.GetBallot() >= c.lockedBallot && (proposal.Certificate != nil ||
-		c.acceptsHeads(proposal.Terms.Heads) && c.acceptsPins(proposal.Terms.Pins) && c.acceptsSuccessor(proposal.Successor.Roster))
+		c.acceptsSuccessor(&proposal.Report) && c.acceptsPins(proposal.Terms.Pins) && c.acceptsHeads(proposer, proposal.Terms.Heads))
 }
 
 func (c *Closer) commitProposal() {

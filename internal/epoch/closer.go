@@ -1,7 +1,8 @@
 // Package epoch ends an epoch, as a deterministic state machine: it does no I/O, reads no clock and starts no
 // goroutine. docs/epochs.md describes the protocol, and package model/closing checks its rules.
 //
-// A member that learns of a signed successor, or of f+1 loss statements, is sealed: it casts no more broadcast votes. The sealed members
+// A member that learns of a signed successor, or of f+1 loss statements, is sealed: it casts no more broadcast votes.
+// In a three-phase epoch it is sealed from its start, for the upgrade to two phases. The sealed members
 // then decide one closing, in ballots of a prepare and a commit phase. A ballot is named by its expiry in trusted time
 // and takes signatures for one block lifetime, so the wait and the answers of a rejoin cover ballots as they cover blocks.
 //
@@ -12,17 +13,18 @@
 //  3. sends the messages of TakeOutput, and fetches the links of its claims.
 //
 // While sealed, it sends each rejoin answer inside an Answer, and calls Tick often.
-// It also does the latter while its engine needs a recovery.
+// It also does the latter while its engine needs a recovery. It gives the engine the locks of a LockReply before it calls Step.
 package epoch
 
 import (
 	"fmt"
-	"slices"
+	"math/rand/v2"
 	"time"
 
 	"github.com/hillcrest-clearing/quorate/evidence"
 	"github.com/hillcrest-clearing/quorate/internal/broadcast/election"
 	"github.com/hillcrest-clearing/quorate/internal/broadcast/local"
+	"github.com/hillcrest-clearing/quorate/internal/ratelimit"
 )
 
 // AllPeers as Outgoing.To addresses every other member.
@@ -38,6 +40,10 @@ type Config struct {
 	Self    int
 	Signer  evidence.Signer
 	Lottery election.Lottery
+	// Seed must be unpredictable. It selects the peers that are asked for locks.
+	Seed [32]byte
+	// StoreLinks keeps links until the closed epoch is delivered, and reports whether they are on disk. It gets ancestors first.
+	StoreLinks func(links []evidence.Delivery) bool
 	// GetPin returns the member's element of evidence.ClosingTerms.Pins, without blocking. It may be nil.
 	GetPin func() evidence.Digest
 	// SkippedPeers are the members whose links a recovery gives up.
@@ -54,7 +60,7 @@ type Outgoing struct {
 	Message Message
 }
 
-// Claim is a peer's statement that it holds the certified chains up to Heights, which is indexed by sender.
+// Claim is a peer's statement that it has delivered the chains up to Heights, which is indexed by sender.
 type Claim struct {
 	Peer    int
 	Heights []uint64
@@ -71,23 +77,22 @@ type Closer struct {
 	Config
 	now    Now
 	output Output
+	random *rand.Rand
 
 	// report is nil until the member is sealed, and then has the highest prepare certificate that it knows.
 	report   *Report
 	sealedAt time.Duration
 	// needsRecovery is the last argument of SetRecoveryNeed.
 	needsRecovery bool
-	// chains is a result of broadcast.View.ListStoredChains. It is nil until the member has rejoined or needs a recovery.
-	chains [][]evidence.Position
-	// sealedHeights are the ends of the first chains. They cover every link that the member has ever confirmed.
-	sealedHeights []uint64
-	// sealedBy is 0, or at least the true time at which sealedHeights was set.
+	// senders is indexed by sender. It is nil until the member has rejoined or needs a recovery.
+	senders []senderLocks
+	// isEngineSynced is true if the disk has the heads of senders, and each lock that the engine has taken from a LockReply.
+	// A rejoin then restores the links that this member prepares, unless they are outranked.
+	isEngineSynced bool
+	// isStored has the digests of the links that StoreLinks has taken.
+	isStored map[evidence.Digest]bool
+	// sealedBy is 0, or at least the true time at which senders was set.
 	sealedBy evidence.Time
-	// claimedLocks are the inheritedLocks that are not in deniedLocks. One that gets certified raises sealedHeights.
-	inheritedLocks, claimedLocks []Lock
-	deniedLocks                  map[Lock]bool
-	// lockIndexes numbers every lock that has been in inheritedLocks, from 0.
-	lockIndexes map[Lock]int
 	// lockedBallot is the last ballot that the member may have committed in, or 0. lockedBallot <= report.GetBallot().
 	lockedBallot evidence.Time
 
@@ -103,9 +108,7 @@ type Closer struct {
 
 // peerState holds the last message of each kind from one member.
 type peerState struct {
-	// status has no Locks. peerClaims stands for them.
-	status *Status
-	peerClaims
+	status          *Status
 	pin             evidence.Digest
 	isTicketValid   bool
 	proposal        *Proposal
@@ -115,19 +118,25 @@ type peerState struct {
 	successor evidence.Digest
 	// hasReport is true if the member was sent a report since this member's last status.
 	hasReport bool
+	lockRate  ratelimit.Bucket
 }
 
-func (c *Closer) setStatus(member int, status Status) {
+func (c *Closer) setStatus(member int, status *Status) {
 	peer := &c.peers[member]
-	peer.peerClaims, status.Locks = c.summarizeClaims(status.Locks), nil
-	peer.status, peer.pin, peer.isTicketValid = &status, status.Pin, member == c.Self
+	peer.status, peer.pin, peer.isTicketValid = status, status.Pin, member == c.Self
 }
 
 // NewCloser starts a member from the report on its disk, which may be old or nil.
 func NewCloser(config Config, stored *Report, now Now) *Closer {
+	if stored == nil && !config.Roster.IsTwoPhase() {
+		// A roster above evidence.MaxClosingMemberCount has no successor.
+		if successor, err := config.NewSelfSuccessor(evidence.Recovery{}); err == nil {
+			stored = &Report{Successor: successor}
+		}
+	}
 	return &Closer{
-		Config: config, now: now, report: stored, sealedAt: now.Counter, peers: make([]peerState, config.Roster.GetMemberCount()),
-		deniedLocks: map[Lock]bool{}, lockIndexes: map[Lock]int{},
+		Config: config, now: now, random: rand.New(rand.NewChaCha8(config.Seed)), report: stored, sealedAt: now.Counter,
+		isStored: map[evidence.Digest]bool{}, peers: make([]peerState, config.Roster.GetMemberCount()),
 	}
 }
 
@@ -162,13 +171,8 @@ func (c *Closer) Step(now Now, from int, message Message) {
 	c.now = now
 	switch peer := &c.peers[from]; message := message.(type) {
 	case *Status:
-		if c.report == nil && message.Locks != nil {
-			// Nothing proves yet that the epoch is closing. The next ballot repeats the locks.
-			peer.status, peer.peerClaims = nil, peerClaims{}
-		} else {
-			c.setStatus(from, *message)
-		}
-		if c.report == nil || message.PreparedBallot > c.report.GetBallot() {
+		c.setStatus(from, message)
+		if c.report == nil || message.PreparedBallot > c.report.GetBallot() || message.Reason > c.report.getReason() {
 			c.sendMessage(from, &ReportRequest{})
 		}
 		if c.report != nil && message.Heights != nil {
@@ -193,7 +197,14 @@ func (c *Closer) Step(now Now, from int, message Message) {
 		}
 		peer.proposal = message
 		c.adoptReport(message.getReport())
-		c.output.Claims = append(c.output.Claims, Claim{Peer: from, Heights: c.listCertifiedHeights(message.Terms.Heads)})
+	case *LockRequest:
+		if c.senders != nil {
+			c.supplyLocks(from, message)
+		}
+	case *LockReply:
+		if c.senders != nil {
+			c.mergeLocks(peer, message)
+		}
 	case *LossStatement:
 		c.addLossStatement(message)
 	case *Vote:
@@ -202,23 +213,17 @@ func (c *Closer) Step(now Now, from int, message Message) {
 	c.advanceBallot()
 }
 
-// Tick runs the timers. chains is a result of broadcast.View.ListStoredChains from after the engine was sealed, or nil.
-func (c *Closer) Tick(now Now, chains [][]evidence.Position) {
+// Tick runs the timers. chains is nil, or indexed by sender: what the disk holds at the time of the call, provided
+// that the engine is sealed, has rejoined or needs a recovery, and has nothing left to store.
+func (c *Closer) Tick(now Now, chains []Chain) {
 	if c.now = now; c.report == nil {
 		return
 	}
 	if chains != nil {
-		c.chains = chains
+		c.updateChains(chains)
 	}
-	if c.chains != nil && c.sealedHeights == nil {
-		// The rejoin has restored the certificate of every commit that an earlier start may have signed.
-		c.sealedHeights, c.lockedBallot = listHeights(c.listHeads()), c.report.GetBallot()
-	}
-	if c.chains != nil && c.sealedBy == 0 && now.HasTime {
+	if c.senders != nil && c.sealedBy == 0 && now.HasTime {
 		c.sealedBy = now.Time.Latest
-	}
-	if chains != nil {
-		c.updateClaims()
 	}
 	if !now.HasTime && now.Counter >= c.nextStatusAt {
 		c.nextStatusAt = now.Counter + c.computeBallotInterval()
@@ -227,13 +232,13 @@ func (c *Closer) Tick(now Now, chains [][]evidence.Position) {
 	c.advanceBallot()
 }
 
-// adoptReport prefers a later certificate, and without any a recovery to a signed successor.
+// adoptReport prefers a later certificate, and without any the higher Reason.
 func (c *Closer) adoptReport(report *Report) {
 	if c.report == nil {
 		c.sealedAt = c.now.Counter
 	}
 	if c.report == nil || report.GetBallot() > c.report.GetBallot() ||
-		c.report.Certificate == nil && c.report.LossStatements == nil && report.LossStatements != nil {
+		c.report.Certificate == nil && report.getReason() > c.report.getReason() {
 		c.report = report
 	}
 }
@@ -243,43 +248,14 @@ func (c *Closer) sendMessage(to int, message Message) {
 }
 
 func (c *Closer) sendStatus(status *Status) {
-	if status.PreparedBallot = c.report.GetBallot(); c.chains != nil {
-		status.Heights, status.Locks = listHeights(c.listHeads()), c.claimedLocks
-	}
-	if status.IsRecovering = c.report.Successor.Roster.IsSelfSuccessor; status.IsRecovering {
-		status.MissingLinks = c.ListMissingLinks(c.chains == nil)
+	status.PreparedBallot, status.Reason = c.report.GetBallot(), c.report.getReason()
+	if c.describeChains(status); status.Reason == ReasonRecovery {
+		status.MissingLinks = c.ListMissingLinks(c.senders == nil)
 	}
 	for index := range c.peers {
 		c.peers[index].hasReport = false
 	}
 	status.Pin = c.readPin()
-	c.setStatus(c.Self, *status)
+	c.setStatus(c.Self, status)
 	c.sendMessage(AllPeers, status)
-}
-
-func (c *Closer) listHeads() (heads []evidence.Position) {
-	for _, chain := range c.chains {
-		heads = append(heads, chain[len(chain)-1])
-	}
-	return heads
-}
-
-func listHeights(heads []evidence.Position) (heights []uint64) {
-	for _, head := range heads {
-		heights = append(heights, head.Height)
-	}
-	return heights
-}
-
-// acceptsHeads reports whether each of heads covers the sealed head and the claimed locks of its sender, and
-// is on this member's disk as a certified link, or on that of an honest member as an inherited lock.
-func (c *Closer) acceptsHeads(heads []evidence.Position) bool {
-	for sender, head := range heads {
-		claims := c.listClaims(sender)
-		isCovered := len(claims) == 0 && head.Height >= c.sealedHeights[sender] && slices.Contains(c.chains[sender], head)
-		if !isCovered && !c.isVouched(Lock{Sender: sender, Position: head}, claims) {
-			return false
-		}
-	}
-	return true
 }

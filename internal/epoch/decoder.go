@@ -21,7 +21,8 @@ const successorBytesPerCheck = 32
 
 // Decoder parses the messages of one epoch, and verifies their successors and certificates. It is safe for concurrent use.
 type Decoder struct {
-	file *evidence.RosterFile
+	file     *evidence.RosterFile
+	verifier *wire.Verifier
 
 	mutex sync.Mutex
 	// successors maps the hash of an encoding to a function that verifies it once.
@@ -30,7 +31,9 @@ type Decoder struct {
 
 // NewDecoder returns a Decoder for the epoch of file.
 func NewDecoder(file *evidence.RosterFile) *Decoder {
-	return &Decoder{file: file, successors: map[evidence.Digest]func() (*evidence.RosterFile, error){}}
+	return &Decoder{
+		file: file, verifier: wire.NewVerifier(file.Roster), successors: map[evidence.Digest]func() (*evidence.RosterFile, error){},
+	}
 }
 
 // Decode parses a message that member from sent. The result does not alias data.
@@ -56,6 +59,10 @@ func (d *messageDecoder) decodeMessage(from int, data []byte) (Message, error) {
 	reader := codec.NewReader(data)
 	var message Message
 	switch kind := reader.ReadUint8(); kind {
+	case kindLockRequest:
+		message = &LockRequest{Tip: d.readTip(reader)}
+	case kindLockReply:
+		message = d.readLockReply(reader)
 	case kindStatus:
 		message = d.readStatus(from, reader)
 	case kindReportRequest:
@@ -77,7 +84,7 @@ func (d *messageDecoder) decodeMessage(from int, data []byte) (Message, error) {
 			reader.Failf("loss statement: %w", evidence.ErrInvalidSignature)
 		}
 	default:
-		reader.Failf("kind is %d, expected %d to %d", kind, kindStatus, kindCount-1)
+		reader.Failf("kind is %d, expected %d to %d", kind, kindLockRequest, kindCount-1)
 	}
 	if err := reader.Finish(); err != nil {
 		return nil, fmt.Errorf("decode %T: %w", message, err)
@@ -100,22 +107,57 @@ func (d *Decoder) readStatus(from int, reader *codec.Reader) *Status {
 		status.Ticket = &wire.Ticket{Member: from, Output: evidence.ReadDigest(reader)}
 		reader.ReadInto(status.Ticket.Proof[:])
 	}
-	status.Pin, status.IsRecovering, status.MissingLinks = evidence.ReadDigest(reader), reader.ReadBool(), d.readMissingLinks(reader)
+	status.Pin, status.Reason, status.MissingLinks = evidence.ReadDigest(reader), Reason(reader.ReadUint8()), d.readMissingLinks(reader)
 	memberCount := d.file.Roster.GetMemberCount()
 	status.Heights = codec.ReadList(reader, "height", memberCount, reader.ReadUvarint)
 	if status.Heights != nil && len(status.Heights) != memberCount {
 		reader.Failf("status has %d heights, expected 0 or %d", len(status.Heights), memberCount)
 	}
-	maxLockCount := 0
-	if d.file.Roster.Epoch == 1 { // The first release had no other epoch.
-		maxLockCount = len(status.Heights) * wire.MaxChainLength
-	}
-	status.Locks = codec.ReadList(reader, "lock", maxLockCount, func() Lock {
-		lock := Lock{Sender: d.file.Roster.ReadMember(reader)}
-		lock.Height, lock.LastSequence, lock.Digest = reader.ReadUint64(), reader.ReadUint64(), evidence.ReadDigest(reader)
-		return lock
-	})
+	status.Tips = codec.ReadList(reader, "tip", len(status.Heights), func() Tip { return d.readTip(reader) })
 	return status
+}
+
+func (d *Decoder) readTip(reader *codec.Reader) Tip {
+	return Tip{Sender: d.file.Roster.ReadMember(reader), Digest: evidence.ReadDigest(reader)}
+}
+
+// readLockReply returns a reply that is valid only if reader has no error.
+func (d *messageDecoder) readLockReply(reader *codec.Reader) *LockReply {
+	reply := &LockReply{Locks: d.file.Roster.ReadLocks(reader, 2*wire.MaxChainLength)}
+	if reader.Err() == nil {
+		if err := d.verifyLocks(reply); err != nil {
+			reader.Failf("%w", err)
+		}
+	}
+	return reply
+}
+
+// verifyLocks requires one chain with its payloads. A certificate vouches for the links up to it.
+// A ready lock above those needs its sender's signature and its echo certificate.
+func (d *messageDecoder) verifyLocks(reply *LockReply) error {
+	roster, locks, certified := d.file.Roster, reply.Locks, reply.ListCertifiedLocks()
+	if len(locks) == 0 || roster.IsTwoPhase() && len(certified) < len(locks) {
+		return errors.New("locks do not end with a certificate")
+	}
+	for index, lock := range locks {
+		if batch := lock.GetBatch(); batch != nil && batch.Payload == nil {
+			return fmt.Errorf("lock at height %d has no payload", lock.Ready.Height)
+		}
+		// Only the catch-up checks that a delivery is not of a branch that a restore has discarded.
+		if roster.IsConfirmed(lock) {
+			return fmt.Errorf("lock at height %d has a confirmation certificate", lock.Ready.Height)
+		}
+		if index > 0 && (lock.Ready.Sender != locks[0].Ready.Sender || !lock.Extends(locks[index-1].GetHead())) {
+			return fmt.Errorf("lock at height %d does not extend the one before it", lock.Ready.Height)
+		}
+	}
+	messages := []wire.Message{&wire.Supply{Locks: certified}}
+	for _, lock := range locks[len(certified):] {
+		messages = append(messages, &wire.Comparison{Entries: []evidence.Entry{lock.Ready, lock.Subject}}, &wire.Certificate{Certificate: lock.Echo})
+	}
+	job := d.verifier.Prepare(messages...)
+	d.signatureCount += job.GetSignatureCount()
+	return job.Run()
 }
 
 func (d *Decoder) readVote(from int, reader *codec.Reader) *Vote {

@@ -36,10 +36,12 @@ func (s *LossStatement) buildCheck(roster *evidence.Roster) evidence.SignatureCh
 	return evidence.SignatureCheck{Member: s.Member, Message: roster.AppendPrefix(nil, evidence.TagLossStatement), Signature: s.Signature}
 }
 
-// verifyLossStatements requires those of f+1 members for a self-successor, unless a quorum has prepared it.
+// verifyLossStatements requires those of f+1 members for a self-successor, unless a quorum has prepared it, or it is only an upgrade.
 func verifyLossStatements(roster *evidence.Roster, report *Report) error {
 	statements, expectedCount := report.LossStatements, 0
-	if report.Successor.Roster.IsSelfSuccessor && report.Certificate == nil {
+	successor := report.Successor.Roster
+	isUpgrade := !roster.IsTwoPhase() && report.getReason() == ReasonUpgrade && len(successor.Losses) == 0
+	if successor.IsSelfSuccessor && report.Certificate == nil && !isUpgrade {
 		expectedCount = roster.GetFaultBound() + 1
 	}
 	if len(statements) != expectedCount {

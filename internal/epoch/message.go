@@ -8,7 +8,9 @@ import (
 
 // The first bytes of this package's messages.
 const (
-	kindStatus = 96 + iota
+	kindLockRequest = 94 + iota
+	kindLockReply
+	kindStatus
 	kindReportRequest
 	kindReport
 	kindAnswer
@@ -19,12 +21,60 @@ const (
 )
 
 // IsOwnKind reports whether a Decoder takes the messages that start with kind.
-func IsOwnKind(kind wire.Kind) bool { return kind >= kindStatus && kind < kindCount }
+func IsOwnKind(kind wire.Kind) bool { return kind >= kindLockRequest && kind < kindCount }
 
 // Message is a pointer to one of this package's message types. It is immutable.
 type Message interface {
 	// Append appends: kind u8 | fields.
 	Append(buffer []byte) []byte
+}
+
+// Reason is why a member is sealed. Until it knows a prepare certificate, it follows the highest one that is proven.
+type Reason uint8
+
+// The reasons.
+const (
+	ReasonUpgrade Reason = iota
+	ReasonSuccessor
+	ReasonRecovery
+)
+
+// Tip identifies the last link of a chain of locks.
+type Tip struct {
+	Sender int
+	Digest evidence.Digest
+}
+
+// appendTip appends: sender u16 | digest [32].
+func appendTip(buffer []byte, tip Tip) []byte {
+	return evidence.AppendDigest(evidence.AppendMember(buffer, tip.Sender), tip.Digest)
+}
+
+// LockRequest asks for the receiver's locks of Sender: the chain that it has proposed if that has Digest, or else its best one.
+type LockRequest struct{ Tip }
+
+// Append appends: kind u8 | tip.
+func (m *LockRequest) Append(buffer []byte) []byte {
+	return appendTip(append(buffer, kindLockRequest), m.Tip)
+}
+
+// LockReply has at least one link. Locks is that of a Chain.
+type LockReply struct {
+	Locks []evidence.Delivery
+}
+
+// Append appends: kind u8 | deliveries.
+func (m *LockReply) Append(buffer []byte) []byte {
+	return evidence.AppendDeliveries(append(buffer, kindLockReply), m.Locks)
+}
+
+// ListCertifiedLocks returns m.Locks up to the last one that has a certificate.
+func (m *LockReply) ListCertifiedLocks() []evidence.Delivery {
+	locks := m.Locks
+	for len(locks) > 0 && locks[len(locks)-1].Certificate == nil {
+		locks = locks[:len(locks)-1]
+	}
+	return locks
 }
 
 // Status is what a sealed member sends at the start of each ballot.
@@ -35,30 +85,27 @@ type Status struct {
 	PreparedBallot evidence.Time
 	// Ticket is nil if the member does not offer to propose.
 	Ticket *wire.Ticket
-	// Heights are the member's certified heights, or nil before it has rejoined.
+	// Heights are the member's delivered heights, or nil before it has rejoined.
 	Heights []uint64
-	// Locks are the inherited locks that the member claims, above Heights.
-	Locks []Lock
+	// Tips has one for each sender with locks above Heights.
+	Tips []Tip
 	// Pin is the member's element of evidence.ClosingTerms.Pins.
 	Pin evidence.Digest
-	// IsRecovering is true if the member is sealed for a recovery. It then lacks MissingLinks.
-	IsRecovering bool
+	// Reason is that of the member's Report. With ReasonRecovery, the member lacks MissingLinks.
+	Reason       Reason
 	MissingLinks []evidence.Loss
 }
 
 // Append appends: kind u8 | ballot i64 | prepared ballot i64 | has ticket u8 | if so: output [32] | proof [80]
-// | pin [32] | is recovering u8 | missing links, as losses
-// | height count u32 | heights uvarint | lock count u32 | locks: sender u16, height u64, last sequence u64, digest [32].
+// | pin [32] | reason u8 | missing links, as losses
+// | height count u32 | heights uvarint | tip count u32 | tips.
 func (m *Status) Append(buffer []byte) []byte {
 	buffer = codec.AppendUint64(codec.AppendUint64(append(buffer, kindStatus), uint64(m.Ballot)), uint64(m.PreparedBallot))
 	if buffer = codec.AppendBool(buffer, m.Ticket != nil); m.Ticket != nil {
 		buffer = append(evidence.AppendDigest(buffer, m.Ticket.Output), m.Ticket.Proof[:]...)
 	}
-	buffer = evidence.AppendLosses(codec.AppendBool(evidence.AppendDigest(buffer, m.Pin), m.IsRecovering), m.MissingLinks)
-	return codec.AppendList(codec.AppendList(buffer, m.Heights, codec.AppendUvarint), m.Locks, func(buffer []byte, lock Lock) []byte {
-		buffer = codec.AppendUint64(codec.AppendUint64(evidence.AppendMember(buffer, lock.Sender), lock.Height), lock.LastSequence)
-		return evidence.AppendDigest(buffer, lock.Digest)
-	})
+	buffer = evidence.AppendLosses(append(evidence.AppendDigest(buffer, m.Pin), byte(m.Reason)), m.MissingLinks)
+	return codec.AppendList(codec.AppendList(buffer, m.Heights, codec.AppendUvarint), m.Tips, appendTip)
 }
 
 // ReportRequest asks for the receiver's Report.
@@ -69,15 +116,25 @@ func (*ReportRequest) Append(buffer []byte) []byte { return append(buffer, kindR
 
 // Report is a sealed member's state.
 type Report struct {
-	// Successor is fully signed, or a self-successor without its closing. Each proposal sets the Recovery of the latter.
+	// Successor is fully signed, or a self-successor without its closing. Each proposal of a recovery sets its Recovery.
 	Successor *evidence.RosterFile
 	// Certificate is a prepare certificate of Terms, which name Successor. Both are nil if the member knows none.
 	Terms       *evidence.ClosingTerms
 	Certificate *evidence.Certificate
 	// KeyStatements are by members that get a new node key in Successor, and keep their hosts.
 	KeyStatements []KeyStatement
-	// LossStatements has f+1 if Successor is a self-successor and Certificate is nil.
+	// LossStatements has f+1 in a recovery, unless there is a Certificate.
 	LossStatements []LossStatement
+}
+
+func (m *Report) getReason() Reason {
+	switch successor := m.Successor.Roster; {
+	case !successor.IsSelfSuccessor:
+		return ReasonSuccessor
+	case successor.IsRecovery() || len(m.LossStatements) > 0:
+		return ReasonRecovery
+	}
+	return ReasonUpgrade
 }
 
 // GetBallot returns the ballot of m's certificate, or 0.

@@ -47,14 +47,14 @@ func (c *Closer) addLossStatement(statement *LossStatement) {
 // that all members lack, except SkippedPeers. It needs a peer's status only if all others lack some link.
 func (c *Closer) computeRecovery() (_ evidence.Recovery, isKnown bool) {
 	start, own := c.ballot.expiry.Add(-c.Roster.Limits.BlockLifetime), c.peers[c.Self].status
-	if c.sealedBy == 0 || start < c.sealedBy || own == nil || !own.IsRecovering {
+	if c.sealedBy == 0 || start < c.sealedBy || own == nil || own.Reason != ReasonRecovery {
 		return evidence.Recovery{}, false
 	}
 	lists, hasAllLists := [][]evidence.Loss{own.MissingLinks}, true
 	for index := range c.peers {
 		if status := c.peers[index].status; index == c.Self || slices.Contains(c.SkippedPeers, index) {
 			continue
-		} else if status != nil && status.IsRecovering {
+		} else if status != nil && status.Reason == ReasonRecovery {
 			lists = append(lists, status.MissingLinks)
 		} else {
 			hasAllLists = false
@@ -74,11 +74,13 @@ func (c *Closer) buildRecoverySuccessor() *evidence.RosterFile {
 	return successor
 }
 
-// acceptsSuccessor is the prepare rule for the successor of a proposal without a certificate. A signed
-// successor continues at the closing's heads, so it would issue the sequences of lost links again.
-func (c *Closer) acceptsSuccessor(successor *evidence.Roster) bool {
-	if !successor.IsSelfSuccessor {
-		return !c.needsRecovery && !c.report.Successor.Roster.IsSelfSuccessor
+// acceptsSuccessor is the prepare rule for the successor of a proposal without a certificate. Except in a recovery, it
+// continues at the closing's heads, so it would issue the sequences of lost links again. An upgrade would void a signed successor.
+func (c *Closer) acceptsSuccessor(proposed *Report) bool {
+	reason, successor := proposed.getReason(), proposed.Successor.Roster
+	if reason != ReasonRecovery {
+		own := c.report.getReason()
+		return !c.needsRecovery && own != ReasonRecovery && (reason >= own || !c.provesStayingHosts(c.report))
 	}
 	expected, isKnown := c.computeRecovery()
 	return isKnown && successor.SequenceFloor == expected.SequenceFloor && slices.Equal(successor.Losses, expected.Losses)

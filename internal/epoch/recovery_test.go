@@ -87,14 +87,14 @@ func TestPrepareRuleOfARecovery(t *testing.T) {
 		t.Helper()
 		floor := evidence.ComputeSequenceLimit(voter.ballot.expiry.Add(floorOffset - s.epoch.Limits.BlockLifetime))
 		successor, err := s.epoch.File.NewSelfSuccessor(evidence.Recovery{SequenceFloor: floor, Losses: losses})
-		if err != nil || voter.acceptsSuccessor(successor.Roster) != expected {
+		if err != nil || voter.acceptsSuccessor(&Report{Successor: successor}) != expected {
 			t.Errorf("%s: accepted is %t with the error %v, expected %t", description, !expected, err, expected)
 		}
 	}
 	s.now = tickInterval
-	voter.Tick(s.getNow(), s.listChains(0))
+	voter.Tick(s.getNow(), s.listChains(nil))
 	for peer := range 3 {
-		voter.Step(s.getNow(), peer, &Status{IsRecovering: true, MissingLinks: losses})
+		voter.Step(s.getNow(), peer, &Status{Reason: ReasonRecovery, MissingLinks: losses})
 	}
 	requireVerdict("a ballot that has started before the seal", 0, losses, false)
 	s.now += time.Second
@@ -105,10 +105,10 @@ func TestPrepareRuleOfARecovery(t *testing.T) {
 	requireVerdict("an omitted loss", 0, nil, false)
 	voter.Step(s.getNow(), 0, &Status{})
 	requireVerdict("a loss that one peer has not stated", 0, losses, false)
-	voter.Step(s.getNow(), 1, &Status{IsRecovering: true})
+	voter.Step(s.getNow(), 1, &Status{Reason: ReasonRecovery})
 	requireVerdict("a loss of links that one peer has", 0, losses, false)
 	requireVerdict("no loss of links that one peer has", 0, nil, true)
-	if voter.acceptsSuccessor(s.successors[0].Roster) {
+	if voter.acceptsSuccessor(&Report{Successor: s.successors[0]}) {
 		t.Error("a signed successor is accepted, expected only a recovery")
 	}
 }

@@ -22,15 +22,16 @@ const (
 	maxHeight = 6
 )
 
-// process is a Closer with a stand-in for its broadcast engine: a certified height, and the rule of a rejoin.
+// process is a Closer with a stand-in for its broadcast engine: the locks of sender 0, and the rule of a rejoin.
 type process struct {
 	*Closer
 	member int
 	// A silent process sends only its status.
 	isLiar, isSilent bool
-	// height and stored are on disk.
-	height uint64
-	stored *Report
+	// locks, preparedLinks and stored are on disk.
+	locks         []evidence.Delivery
+	preparedLinks map[evidence.Digest]*evidence.Link
+	stored        *Report
 	// isRejoining is true until q-1 members have answered, which they can from rejoinAt on.
 	isRejoining, isWiped bool
 	rejoinAt             time.Duration
@@ -52,10 +53,12 @@ type simulation struct {
 	random     *rand.Rand
 	epoch      testroster.Epoch
 	successors []*evidence.RosterFile
-	decoder    *Decoder
-	processes  []*process
-	transfers  []transfer
-	now        time.Duration
+	// links is a chain of sender 0.
+	links     []evidence.Delivery
+	decoder   *Decoder
+	processes []*process
+	transfers []transfer
+	now       time.Duration
 	// faultsEndAt is when losses, long delays, restarts and the liars' messages end.
 	faultsEndAt time.Duration
 	// confirmedHeight is the highest that a quorum has confirmed.
@@ -68,14 +71,23 @@ type simulation struct {
 
 func newSimulation(t *testing.T, seed, memberCount, liarCount int) *simulation {
 	t.Helper()
+	return newSimulationOf(t, seed, testroster.NewFirstEpoch(memberCount), liarCount)
+}
+
+func newSimulationOf(t *testing.T, seed int, epoch testroster.Epoch, liarCount int) *simulation {
+	t.Helper()
+	memberCount := epoch.GetMemberCount()
 	s := &simulation{
-		t: t, random: rand.New(rand.NewPCG(uint64(seed), 0)), epoch: testroster.NewFirstEpoch(memberCount),
+		t: t, random: rand.New(rand.NewPCG(uint64(seed), 0)), epoch: epoch,
 		commitVoters: map[evidence.Digest]map[int]bool{}, liarCount: liarCount,
 	}
 	s.successors = []*evidence.RosterFile{s.epoch.NewSuccessor(nil, []string{"elm"}).File, s.epoch.NewSuccessor(nil, []string{"fir"}).File}
 	s.decoder = NewDecoder(s.epoch.File)
+	for round := range evidence.Time(maxHeight) {
+		s.links = extendLocks(epoch.Group, s.links, round)
+	}
 	for index := range memberCount + liarCount {
-		started := &process{member: index % memberCount, isLiar: index%memberCount < liarCount}
+		started := &process{member: index % memberCount, isLiar: index%memberCount < liarCount, preparedLinks: map[evidence.Digest]*evidence.Link{}}
 		s.startProcess(started)
 		s.processes = append(s.processes, started)
 	}
@@ -92,16 +104,24 @@ func (s *simulation) startProcess(p *process) {
 	config := Config{RosterFile: s.epoch.File, Self: p.member, Signer: key, Lottery: election.NewLottery(s.epoch.Roster, p.member, key)}
 	config.ListMissingLinks = func(bool) []evidence.Loss { return p.missingLinks }
 	config.SkippedPeers, config.IntersectLosses = p.skippedPeers, listCommonLosses
+	if p.Closer != nil {
+		config.GetPin = p.GetPin
+	}
+	config.Seed[0] = byte(s.random.Uint32())
+	config.StoreLinks = func(links []evidence.Delivery) bool {
+		for _, link := range links {
+			p.preparedLinks[link.Ready.Digest] = link.Link
+		}
+		return true
+	}
 	p.Closer = NewCloser(config, p.stored, s.getNow())
 }
 
 func (s *simulation) hasFaults() bool { return s.now < s.faultsEndAt }
 
-func (s *simulation) listChains(height uint64) [][]evidence.Position {
-	chains := slices.Repeat([][]evidence.Position{{{}}}, s.epoch.GetMemberCount())
-	for link := uint64(1); link <= height; link++ {
-		chains[0] = append(slices.Clip(chains[0]), evidence.Position{Height: link, LastSequence: link, Digest: evidence.Digest{byte(link)}})
-	}
+func (s *simulation) listChains(locks []evidence.Delivery) []Chain {
+	chains := make([]Chain, s.epoch.GetMemberCount())
+	chains[0].Locks = locks
 	return chains
 }
 
@@ -112,11 +132,8 @@ func (s *simulation) finishInput(p *process) {
 		if p.lockedBallot = 0; p.report != nil && s.random.IntN(64) == 0 {
 			p.report = &Report{Successor: s.successors[s.random.IntN(2)]}
 		}
-		clear(p.sealedHeights)
-	}
-	for _, claim := range output.Claims {
-		if !s.hasFaults() || s.random.IntN(2) == 0 {
-			p.height = max(p.height, min(claim.Heights[0], s.processes[claim.Peer].height))
+		if p.senders != nil {
+			p.senders[0].sealedHeight = 0
 		}
 	}
 	for _, outgoing := range output.Messages {
@@ -166,7 +183,7 @@ func (s *simulation) confirmLinks() {
 	heights := slices.Repeat([]uint64{maxHeight}, s.liarCount)
 	for _, p := range s.processes {
 		if !p.isLiar && !p.isRejoining && p.GetReport() == nil {
-			heights = append(heights, p.height)
+			heights = append(heights, uint64(len(p.locks)))
 		}
 	}
 	if slices.Sort(heights); len(heights) >= s.epoch.GetQuorumSize() {
@@ -183,7 +200,7 @@ func (s *simulation) rejoinProcess(p *process) {
 	for _, index := range s.random.Perm(len(s.processes)) {
 		if peer := s.processes[index]; missingCount > 0 && peer != p && !peer.isLiar {
 			missingCount--
-			if p.height = max(p.height, peer.height); peer.GetReport() != nil {
+			if p.locks = s.links[:max(len(p.locks), len(peer.locks))]; peer.GetReport() != nil {
 				p.Step(s.getNow(), peer.member, &Answer{Report: peer.GetReport()})
 			}
 		}
@@ -200,12 +217,13 @@ func (s *simulation) injectFault() {
 	}
 	switch choice := s.random.IntN(200); {
 	case choice < 30:
-		p.height = min(p.height+1, maxHeight)
+		p.locks = s.links[:min(len(p.locks)+1, maxHeight)]
 	case choice < 32:
 		_ = p.ProposeSuccessor(s.getNow(), s.successors[choice%2]) // A sealed member refuses the other successor.
 	case choice < 33 && !p.isLiar:
 		if faultCount < s.epoch.GetFaultBound() {
-			p.height, p.stored, p.isWiped = 0, nil, true
+			p.locks, p.stored, p.isWiped = nil, nil, true
+			clear(p.preparedLinks)
 		}
 		s.startProcess(p)
 		p.isRejoining, p.rejoinAt = true, s.now+s.epoch.Limits.BlockLifetime
@@ -240,7 +258,7 @@ func (s *simulation) runTick() {
 			p.Tick(s.getNow(), nil)
 		} else {
 			p.SetRecoveryNeed(s.getNow(), p.needsRecovery)
-			p.Tick(s.getNow(), s.listChains(p.height))
+			p.Tick(s.getNow(), s.listChains(p.locks))
 		}
 		// A member that has decided would leave the epoch. Going on gives a second decision its chance.
 		if s.hasFaults() {
@@ -322,9 +340,9 @@ func hasPrepared(t *testing.T, height, proposedHeight uint64, answer *Answer) bo
 	voter, ballot := s.processes[1], startTime.Add(s.epoch.Limits.BlockLifetime)
 	s.now = s.epoch.Limits.BlockLifetime / 16
 	voter.Step(s.getNow(), 2, answer)
-	voter.Tick(s.getNow(), s.listChains(height))
+	voter.Tick(s.getNow(), s.listChains(s.links[:height]))
 	terms := &evidence.ClosingTerms{Successor: s.successors[0].Roster.GetDigest(), Heads: make([]evidence.Position, 4)}
-	terms.Heads[0] = s.listChains(proposedHeight)[0][proposedHeight]
+	terms.Heads[0] = getLockTip(s.links[:proposedHeight])
 	voter.Step(s.getNow(), 0, &Status{Ballot: ballot, Ticket: s.processes[0].Lottery.DrawTicket(computeTerm(ballot))})
 	voter.Step(s.getNow(), 0, &Proposal{Ballot: ballot, Report: Report{Successor: s.successors[0], Terms: terms}})
 	isVote := func(outgoing Outgoing) bool {
@@ -365,6 +383,7 @@ func FuzzDecode(f *testing.F) {
 	terms := &evidence.ClosingTerms{Successor: report.Successor.Roster.GetDigest(), Heads: make([]evidence.Position, 4)}
 	for _, message := range []Message{
 		&Status{Heights: make([]uint64, 4)}, &ReportRequest{}, &report, &Answer{Report: &report}, &Vote{},
+		&LockRequest{}, &LockReply{Locks: extendLocks(first.Group, nil, 1)},
 		&Proposal{Report: Report{Successor: report.Successor, Terms: terms}},
 	} {
 		f.Add(message.Append(nil))
@@ -373,7 +392,9 @@ func FuzzDecode(f *testing.F) {
 		if message, err := NewDecoder(first.File).Decode(0, data); err == nil {
 			key := first.NodeKeys[1]
 			config := Config{RosterFile: first.File, Self: 1, Signer: key, Lottery: election.NewLottery(first.Roster, 1, key)}
-			NewCloser(config, &report, Now{}).Step(Now{}, 0, message)
+			closer := NewCloser(config, &report, Now{})
+			closer.Tick(Now{}, make([]Chain, 4))
+			closer.Step(Now{}, 0, message)
 		}
 	})
 }

@@ -74,12 +74,3 @@ func (c *closedChain) findLinksToEnd(links map[evidence.Digest]evidence.Delivery
 	slices.Reverse(found)
 	return found
 }
-
-// indexLinks keys links by the digests of their ready entries. A later link replaces an earlier one.
-func indexLinks(links []evidence.Delivery) map[evidence.Digest]evidence.Delivery {
-	index := make(map[evidence.Digest]evidence.Delivery, len(links))
-	for _, link := range links {
-		index[link.Ready.Digest] = link
-	}
-	return index
-}

@@ -15,7 +15,8 @@ import (
 	"github.com/hillcrest-clearing/quorate/internal/testkit/testroster"
 )
 
-// forkFixture is an empty history in epoch 1, whose sender 0 has two chains above one opening link. Each link has a ready certificate.
+// forkFixture is an empty history in epoch 1, whose sender 0 has two chains above one opening link.
+// Each link has a certificate: a ready certificate in a three-phase epoch, and otherwise a confirmation.
 type forkFixture struct {
 	*History
 	epoch                  testroster.Epoch
@@ -24,7 +25,12 @@ type forkFixture struct {
 
 func newForkFixture(t *testing.T) *forkFixture {
 	t.Helper()
-	f := &forkFixture{epoch: testroster.NewFirstEpoch(4)}
+	return newForkFixtureOf(t, testroster.NewGroup(4))
+}
+
+func newForkFixtureOf(t *testing.T, group *testroster.Group) *forkFixture {
+	t.Helper()
+	f := &forkFixture{epoch: testroster.Epoch{Group: group, File: group.NewRosterFile()}}
 	heads := f.epoch.GetStartHeads()
 	f.opening = f.epoch.Deliver(heads, now, f.epoch.SignOpening(0, 1, heads[0]))
 	for name, links := range map[string]*[]evidence.Delivery{"halt": &f.halt, "resume": &f.resumed} {
@@ -34,7 +40,7 @@ func newForkFixture(t *testing.T) *forkFixture {
 			*links = append(*links, f.epoch.Deliver(branch, now, batch)...)
 		}
 	}
-	f.History = requireValue(Open(store.Options{Directory: "data", FS: disktest.Adapt(vfs.NewMem())}, "node-0", f.epoch.File))
+	f.History = requireValue(Open(store.Options{Directory: t.TempDir(), FS: disktest.Adapt(vfs.NewMem())}, "node-0", f.epoch.File))
 	t.Cleanup(func() { f.Close() })
 	return f
 }
@@ -81,7 +87,7 @@ func (f *forkFixture) checkIDs(t *testing.T, expected ...string) {
 
 func TestClosedEpochDeliversNoCertifiedLinkOffTheClosingsChain(t *testing.T) {
 	t.Parallel()
-	f := newForkFixture(t)
+	f := newForkFixtureOf(t, testroster.NewThreePhaseGroup(4))
 	part := f.closeEpoch(t, store.Write{Deliveries: f.opening, Locks: durable.Locks{Certified: f.halt[:1]}}, f.resumed[2])
 	f.checkIDs(t)
 	// Each reply has one link, from a faulty supplier and then from honest ones.
@@ -97,7 +103,7 @@ func TestClosedEpochDeliversNoCertifiedLinkOffTheClosingsChain(t *testing.T) {
 
 func TestLongChainOfReadyCertificatesIsDeliveredBeforeItsEnd(t *testing.T) {
 	t.Parallel()
-	f := newForkFixture(t)
+	f := newForkFixtureOf(t, testroster.NewThreePhaseGroup(4))
 	links, heads := f.opening, []evidence.Head{f.opening[0].GetHead()}
 	for range 100 {
 		links = append(links, f.epoch.Deliver(heads, now, f.epoch.SignBatch(0, heads[0], now, evidence.Content{}))...)

@@ -18,10 +18,9 @@ import (
 
 // History is the open stores of all adopted epochs. It is safe for concurrent use, with one caller of AddEpochs at a time.
 type History struct {
-	owner     string
-	options   store.Options
-	epochs    atomic.Pointer[epochs]
-	inherited *InheritedLocks
+	owner   string
+	options store.Options
+	epochs  atomic.Pointer[epochs]
 }
 
 // epochs is immutable.
@@ -39,7 +38,6 @@ func Open(options store.Options, owner string, adopted *evidence.RosterFile) (*H
 		return nil, err
 	}
 	h := &History{owner: owner, options: options}
-	h.inherited = openInheritedLocks(GetStoreOptions(options, owner, adopted.FindEpoch(1)))
 	h.epochs.Store(&epochs{senders: map[string]int{}})
 	if err := h.AddEpochs(adopted); err != nil {
 		return nil, errors.Join(err, h.Close())
@@ -118,9 +116,7 @@ func (h *History) openPart(next *epochs, file *evidence.RosterFile) error {
 		part.senders = append(part.senders, next.senders[member.Name])
 	}
 	part.starts = make([]uint64, len(next.names))
-	if len(next.parts) == 0 {
-		part.inherited = h.inherited
-	} else {
+	if len(next.parts) > 0 {
 		closed := next.parts[len(next.parts)-1]
 		copy(part.starts, closed.starts)
 		for member, head := range file.PreviousClosing.Heads {

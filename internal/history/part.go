@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 
 	"github.com/hillcrest-clearing/quorate/evidence"
+	"github.com/hillcrest-clearing/quorate/internal/broadcast/chain"
 	"github.com/hillcrest-clearing/quorate/internal/linkorder"
 	"github.com/hillcrest-clearing/quorate/internal/releasetime"
 	"github.com/hillcrest-clearing/quorate/internal/store"
@@ -39,8 +40,6 @@ type Part struct {
 	// exclusions is keyed by the name of the sender.
 	exclusions atomic.Pointer[map[string]exclusion]
 	logger     *slog.Logger
-	// inherited is nil except in epoch 1.
-	inherited *InheritedLocks
 }
 
 // IsClosed reports whether the group has adopted a successor of p's epoch.
@@ -183,22 +182,23 @@ func (p *Part) listChains() []closedChain {
 	return chains
 }
 
-// DeliverStoredLinks recovers the store of a closed part, and calls DeliverLinks with its certified links and inherited locks.
+// DeliverStoredLinks recovers the store of a closed part, and calls DeliverLinks with its locks and the prepared links.
 func (p *Part) DeliverStoredLinks() ([]evidence.Delivery, error) {
 	state, err := p.Store.Recover()
 	if err != nil {
 		return nil, err
 	}
-	if p.inherited == nil {
-		return p.DeliverLinks(state.Certified)
+	locks := removeEchoCertificates(p.File.Roster, slices.Clone(state.Certified))
+	found, err := p.collectClosingLinks(slices.Concat(locks, chain.WrapLinks(state.Links)))
+	if err != nil {
+		return nil, err
 	}
 	var links []evidence.Delivery
-	stored := indexLinks(slices.Concat(p.inherited.listLinks(), state.Certified))
 	p.heldMutex.Lock()
 	for _, closed := range p.listChains() {
-		links = append(links, closed.findLinksToEnd(stored)...)
+		links = append(links, closed.findLinksToEnd(found)...)
 	}
 	p.heldMutex.Unlock()
 	p.pending.Store(nil)
-	return p.DeliverLinks(append(links, state.Certified...))
+	return p.DeliverLinks(append(links, locks...))
 }

@@ -24,6 +24,8 @@ func (n *Node) ApplyRoster(ctx context.Context, file *evidence.RosterFile) error
 		_, err := current.MergeEpochs(file)
 		if errors.Is(err, evidence.ErrTwoSuccessors) && current.GetSequenceFloor() != file.GetSequenceFloor() {
 			return fmt.Errorf("%w; a restore has begun a new epoch: run `quorate roster fetch`, and draft from its result", err)
+		} else if errors.Is(err, evidence.ErrTwoSuccessors) && current.Roster.IsSelfSuccessor {
+			return fmt.Errorf("%w; an upgrade has begun a new epoch: run `quorate roster fetch`, and draft from its result", err)
 		} else if err != nil || file.Roster.Epoch <= current.Roster.Epoch {
 			return err
 		}

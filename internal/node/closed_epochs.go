@@ -66,6 +66,9 @@ func (c *closedEpochs) deliverLinksLocked(part *history.Part, fetched []evidence
 	if err == nil && part.NeedsLinks() {
 		added, err = part.DeliverLinks(fetched)
 	}
+	if err == nil && !part.NeedsLinks() && len(stored)+len(added) > 0 {
+		_ = part.RemovePreparedLinks() // They only take space.
+	}
 	epoch := part.File.Roster.Epoch
 	if c.isRecovered[part] = err == nil; err != nil && err.Error() != c.lastMessages[epoch] {
 		c.lastMessages[epoch] = err.Error()

@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"crypto/rand"
 	"errors"
 	"io/fs"
 	"os"
@@ -40,6 +41,8 @@ type closerDriver struct {
 	stored *epoch.Report
 	// hasFailed is true from a failed write until the next successful one.
 	hasFailed bool
+	// readyLocks are those of a three-phase epoch, until the closer has them.
+	readyLocks []*evidence.Link
 }
 
 func newCloserDriver(node *Node, part *history.Part) *closerDriver {
@@ -61,6 +64,14 @@ func newCloserDriver(node *Node, part *history.Part) *closerDriver {
 	config.GetPin = node.pinLogs[node.roster.Epoch].GetRoot
 	config.SkippedPeers, config.IntersectLosses = node.listSkippedPeers(), history.IntersectLosses
 	config.ListMissingLinks = func(isBehind bool) []evidence.Loss { return reconfig.ListMissingLinks(node.history, isBehind) }
+	config.StoreLinks = func(links []evidence.Delivery) bool {
+		err := part.StorePreparedLinks(links)
+		if err != nil {
+			node.logger.Error("cannot store the links of a proposed closing: the node does not vote for it", "error", err)
+		}
+		return err == nil
+	}
+	rand.Read(config.Seed[:])
 	d.closer = epoch.NewCloser(config, d.stored, epoch.Now{Counter: node.counter.Read()})
 	d.sealIfDue()
 	return d
@@ -91,7 +102,7 @@ func (d *closerDriver) applyInput(input func(closer *epoch.Closer, now epoch.Now
 	}
 	for _, claim := range output.Claims {
 		d.node.driver.applyInput(func(engine *broadcast.Engine, now broadcast.Now) {
-			engine.FetchCertified(now, claim.Peer, claim.Heights)
+			engine.FetchDeliveries(now, claim.Peer, claim.Heights)
 		})
 	}
 	return isStored
@@ -138,6 +149,11 @@ func (d *closerDriver) handleMessage(peer int, data []byte) error {
 	if err != nil {
 		return err
 	}
+	if reply, isReply := message.(*epoch.LockReply); isReply {
+		d.node.driver.applyInput(func(engine *broadcast.Engine, now broadcast.Now) {
+			engine.Step(now, peer, &wire.Supply{Purpose: wire.PurposePush, Locks: reply.ListCertifiedLocks()})
+		})
+	}
 	var isSealed bool
 	isStored := d.applyInput(func(closer *epoch.Closer, now epoch.Now) {
 		closer.Step(now, peer, message)
@@ -175,27 +191,30 @@ func (d *closerDriver) runTicks(ctx context.Context) {
 	}
 }
 
+// setReadyLocks precedes each engine.
+func (d *closerDriver) setReadyLocks(links []*evidence.Link) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	d.readyLocks = links
+}
+
 // runTick reports whether the closer's state is on disk.
 func (d *closerDriver) runTick() (isStored bool) {
-	var chains [][]evidence.Position
-	var lockedChains [][]*evidence.Link
-	var needsRecovery bool
-	hasInheritedLocks := d.node.hasInheritedLocks()
-	d.node.driver.inspectEngine(func(engine *broadcast.Engine) {
-		if needsRecovery = engine.NeedsRecovery(); !d.node.driver.isSealed.Load() {
-			return
-		}
-		if chains = engine.ListStoredChains(); chains != nil && hasInheritedLocks {
-			lockedChains = engine.ListLockedChains()
-		}
-	})
-	locks, err := d.node.storeClaimedLocks(lockedChains)
-	if err != nil {
-		d.node.logger.Error("cannot store the locks of the first release: the node takes no part in the closing until it can", "error", err)
-		return false
-	}
 	return d.applyInput(func(closer *epoch.Closer, now epoch.Now) {
-		closer.SetInheritedLocks(locks)
+		var chains []epoch.Chain
+		var needsRecovery bool
+		d.node.driver.inspectEngine(func(engine *broadcast.Engine) {
+			if needsRecovery = engine.NeedsRecovery(); d.node.driver.isSealed.Load() && engine.HasStoredChains() {
+				for sender := range d.node.roster.Members {
+					head, locks := engine.GetChain(sender)
+					chains = append(chains, epoch.Chain{Head: head, Locks: locks})
+				}
+			}
+		})
+		if chains != nil {
+			epoch.AddReadyLocks(d.node.roster, chains, d.readyLocks)
+			d.readyLocks = nil
+		}
 		closer.SetRecoveryNeed(now, needsRecovery)
 		closer.Tick(now, chains)
 	})

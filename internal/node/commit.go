@@ -51,6 +51,7 @@ func (n *Node) runEngine(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	n.closer.setReadyLocks(state.Links)
 	audit := startVoteAudit(n.superblock, n.history.ListParts()[n.roster.Epoch-1].File, n.self, &state)
 	config := broadcast.Config{
 		Roster: n.roster, Self: n.self, Signer: n.driver.key, Lottery: election.NewLottery(n.roster, n.self, n.driver.key),

@@ -36,7 +36,7 @@ func (n *Node) waitForCompleteness(ctx context.Context, required evidence.Time, 
 		case !health.Live || !hasTime:
 			return 0, nodeerror.ErrCatchingUp
 		}
-		if completeThrough := evidence.Time(n.driver.completeThrough.Load()); completeThrough >= required && !n.awaitsInheritedLocks() {
+		if completeThrough := evidence.Time(n.driver.completeThrough.Load()); completeThrough >= required {
 			return completeThrough, nil
 		}
 		n.driver.applyInput(func(engine *broadcast.Engine, _ broadcast.Now) { engine.DemandCompleteness(required) })

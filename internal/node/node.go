@@ -229,7 +229,7 @@ func (n *Node) run(ctx context.Context) error {
 const syncLogName = "synclog"
 
 // EpochSubdirectoryNames are the directories that a node creates beside an epoch's store.
-var EpochSubdirectoryNames = []string{syncLogName, equivocationsName, "checkpoints", "pinlog"}
+var EpochSubdirectoryNames = []string{syncLogName, equivocationsName, "checkpoints", "pinlog", history.PreparedLinksName}
 
 func (n *Node) getEpochPath(epoch uint64, name string) string {
 	return filepath.Join(history.GetEpochDirectory(n.settings.DataDirectory, epoch), name)

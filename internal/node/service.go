@@ -36,8 +36,6 @@ type Service struct {
 	writeFailures disk.WriteFailures
 	// isStandby is true from when this process is fenced until it has opened an incarnation.
 	isStandby atomic.Bool
-	// hasInheritanceExpired is true once not all searches wait for the locks of the first release.
-	hasInheritanceExpired atomic.Bool
 
 	// rival is nil, or proves that the group has rolled back the last epochs of history.
 	rival          atomic.Pointer[evidence.RosterFile]
@@ -134,7 +132,6 @@ func (s *Service) runEpoch(ctx context.Context, node *Node) (next *config.Node, 
 	tasks.Go(func() { s.closed.deliverStoredLinks(closed[:len(closed)-1]) })
 	tasks.Go(func() { s.exportUnretainedLinks(node.settings) })
 	tasks.Go(func() { node.publisher.EndPauseWhenReady(ctx) })
-	tasks.Go(func() { node.watchInheritedLocks(ctx) })
 	node.logEpoch()
 	for next == nil && ctx.Err() == nil {
 		if _, ok := wait.ForValue(ctx, s.adoptedSignal); ok && s.getAdopted().Roster.Epoch > node.getAdoptedEpoch() {

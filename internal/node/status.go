@@ -60,6 +60,8 @@ type Status struct {
 	// IsIdle is true if the node's key is not in the roster of AdoptedEpoch, and IsSealed if it is closing that epoch.
 	IsIdle, IsSealed bool
 	AdoptedEpoch     uint64
+	// IsUpgrading is true if that epoch has three phases, so that the node can only close it.
+	IsUpgrading bool
 }
 
 // GetHealth returns the current health. It takes no lock.
@@ -90,7 +92,7 @@ func (n *Node) GetStatus() Status {
 		DuplicateKey: n.network.HasDuplicateKey() || n.driver.state.Load().isFenced,
 		IsIdle:       n.settings.IsIdle, IsSealed: n.driver.isSealed.Load(), AdoptedEpoch: n.getAdoptedEpoch(),
 
-		Storage: n.getStorageState(), Conflicts: *n.conflicts.conflicts.Load(),
+		Storage: n.getStorageState(), Conflicts: *n.conflicts.conflicts.Load(), IsUpgrading: !n.roster.IsTwoPhase(),
 	}
 	status.WriteFailures = n.service.writeFailures.ListFailures()
 	status.Senders, status.FormerSequences = make([]SenderStatus, n.roster.GetMemberCount()), map[string]uint64{}

@@ -20,7 +20,7 @@ import (
 
 // applicationProtocol is the ALPN name of this package's hello and frames, and of the messages and voting rules
 // above them. Members with different names must not connect, since their rules are not safe together.
-const applicationProtocol = "quorate/4"
+const applicationProtocol = "quorate/5"
 
 // protocolAdvice is also offered as an ALPN name, because a server of any release logs the names that it refuses.
 const protocolAdvice = "the members run different releases, and one needs peer protocol " + applicationProtocol +

@@ -48,6 +48,9 @@ func (s *State) GetLockedHead(sender int, lockedBy evidence.Time) evidence.Head 
 	return s.GetHead(sender)
 }
 
+// GetDeliveredHead returns the end of the delivered or held chain. It may be ahead of the disk.
+func (s *State) GetDeliveredHead(sender int) evidence.Head { return s.streams[sender].delivered }
+
 // GetDeliveredHeight returns the height up to which sender's chain is delivered or held. It may be ahead of the disk.
 func (s *State) GetDeliveredHeight(sender int) uint64 { return s.streams[sender].delivered.Height }
 

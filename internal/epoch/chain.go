@@ -1,0 +1,131 @@
+package epoch
+
+import (
+	"bytes"
+	"cmp"
+	"math"
+	"slices"
+
+	"github.com/hillcrest-clearing/quorate/evidence"
+	"github.com/hillcrest-clearing/quorate/internal/broadcast/chain"
+)
+
+// Chain is one sender's delivered head, and the locked links that continue from it. Locks is immutable.
+// Its last link has a certificate, unless it is a ready lock of a three-phase epoch.
+type Chain struct {
+	Head  evidence.Head
+	Locks []evidence.Delivery
+}
+
+// attachLocks returns the chain from head through those of locks that are above it. It has no locks if those
+// do not continue from head, or exceed one window and lack the certificate that allows more.
+func attachLocks(roster *evidence.Roster, head evidence.Head, locks []evidence.Delivery) Chain {
+	for len(locks) > 0 && locks[0].Ready.Height <= head.Height {
+		locks = locks[1:]
+	}
+	tip := head
+	for _, lock := range locks {
+		if !lock.Extends(tip) {
+			return Chain{Head: head}
+		}
+		tip = lock.GetHead()
+	}
+	if !chain.FitsWindow(roster, chain.UnwrapLinks(locks)) && !roster.IsCertified(locks[len(locks)-1]) {
+		return Chain{Head: head}
+	}
+	return Chain{Head: head, Locks: locks}
+}
+
+// advanceHead returns the chain from head, which is above c.Head, with those of c's locks that descend from it.
+func (c Chain) advanceHead(head evidence.Head) Chain {
+	if !c.hasPosition(head.Position) {
+		return Chain{Head: head}
+	}
+	return Chain{Head: head, Locks: c.Locks[head.Height-c.Head.Height:]}
+}
+
+// getPosition requires c.Head.Height <= height <= c.getTip().Height.
+func (c Chain) getPosition(height uint64) evidence.Position {
+	if height == c.Head.Height {
+		return c.Head.Position
+	}
+	return c.Locks[height-c.Head.Height-1].GetHead().Position
+}
+
+func (c Chain) getTip() evidence.Position { return c.getPosition(c.Head.Height + uint64(len(c.Locks))) }
+
+// hasPosition reports whether position is that of c's head or of one of its locks.
+func (c Chain) hasPosition(position evidence.Position) bool {
+	return position.Height >= c.Head.Height && position.Height <= c.getTip().Height && c.getPosition(position.Height) == position
+}
+
+func (c Chain) hasDigest(digest evidence.Digest) bool {
+	return digest == c.Head.Digest || slices.ContainsFunc(c.Locks, func(lock evidence.Delivery) bool { return lock.Ready.Digest == digest })
+}
+
+// mergeChain returns the longer one of c and other, which have the same Head, or the higher-ranked one if they conflict.
+// Their common links keep the certificate of the higher round. Up to keptHeight, the result has the links of c.
+func (c Chain) mergeChain(roster *evidence.Roster, other Chain) (merged Chain, keptHeight uint64) {
+	merged = Chain{Head: c.Head}
+	for index, own := range c.Locks[:min(len(c.Locks), len(other.Locks))] {
+		theirs := other.Locks[index]
+		if own.Ready.Digest != theirs.Ready.Digest {
+			break
+		}
+		if computeRound(roster, theirs) > computeRound(roster, own) {
+			own.Certificate = theirs.Certificate
+		}
+		merged.Locks = append(merged.Locks, own)
+	}
+	own, theirs := c.Locks[len(merged.Locks):], other.Locks[len(merged.Locks):]
+	if len(theirs) == 0 || len(own) > 0 && !isOutranked(roster, own, theirs) {
+		return Chain{Head: c.Head, Locks: append(merged.Locks, own...)}, c.getTip().Height
+	}
+	return Chain{Head: c.Head, Locks: append(merged.Locks, theirs...)}, merged.getTip().Height
+}
+
+// computeRound returns that of the certificate of lock: 0 without one, and the maximum if no conflicting link can have one.
+func computeRound(roster *evidence.Roster, lock evidence.Delivery) evidence.Time {
+	if lock.Certificate == nil {
+		return 0
+	} else if roster.IsCertified(lock) {
+		return math.MaxInt64
+	}
+	return roster.ComputeRound(&lock.Certificate.BlockHeader)
+}
+
+// isOutranked compares two branches from the height at which they differ. A delivered link has a higher round than all its rivals.
+//
+// Only ready locks have no round. An echoed opening entry excludes the other branches of lower incarnations.
+// Two branches of one incarnation prove their sender faulty, and their digests decide.
+func isOutranked(roster *evidence.Roster, branch, rival []evidence.Delivery) bool {
+	var rounds [2]evidence.Time
+	for index, locks := range [][]evidence.Delivery{branch, rival} {
+		for _, lock := range locks {
+			rounds[index] = max(rounds[index], computeRound(roster, lock))
+		}
+	}
+	return cmp.Or(
+		cmp.Compare(rounds[0], rounds[1]),
+		cmp.Compare(branch[len(branch)-1].Ready.Incarnation, rival[len(rival)-1].Ready.Incarnation),
+		bytes.Compare(branch[0].Ready.Digest[:], rival[0].Ready.Digest[:]),
+	) < 0
+}
+
+// AddReadyLocks merges links, the ready locks that an earlier release has stored with ancestors first, into chains.
+// The first release delivered a link on its ready certificate, so the other members may know a delivered link only as such a lock.
+func AddReadyLocks(roster *evidence.Roster, chains []Chain, links []*evidence.Link) {
+	branches := map[evidence.Digest][]evidence.Delivery{}
+	for _, own := range chains {
+		for index, lock := range own.Locks {
+			branches[lock.Ready.Digest] = own.Locks[:index+1]
+		}
+	}
+	for _, link := range links {
+		if own := &chains[link.Ready.Sender]; branches[link.Ready.Digest] == nil {
+			branch := append(slices.Clip(branches[link.Ready.Predecessor]), evidence.Delivery{Link: link})
+			branches[link.Ready.Digest] = branch
+			*own, _ = own.mergeChain(roster, attachLocks(roster, own.Head, branch))
+		}
+	}
+}

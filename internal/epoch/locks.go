@@ -1,0 +1,171 @@
+package epoch
+
+import (
+	"slices"
+	"time"
+
+	"github.com/hillcrest-clearing/quorate/evidence"
+	"github.com/hillcrest-clearing/quorate/internal/broadcast/chain"
+	"github.com/hillcrest-clearing/quorate/internal/ratelimit"
+)
+
+// A delivered link is locked at f+1 honest members before their seals, and outranks all its rivals. So a member prepares only
+// heads that cover the locks of its seal, as far as no chain that it has seen since outranks them.
+// The sealed members merge each other's chains, until those of an honest proposer meet that rule at every honest member.
+
+// lockBytesPerSecond is the rate at which all peers together get locks, in equal parts. lockBurst is the debt up to which a peer gets more.
+const lockBytesPerSecond, lockBurst = 64 << 20, 2 * time.Second
+
+// senderLocks is what a sealed member holds of one sender.
+type senderLocks struct {
+	// Chain has the locks of the seal, merged with those of the peers.
+	Chain
+	// sealed has only the former, with their rounds of that time: a later round would let liars fail a ballot by revealing it.
+	sealed Chain
+	// sealedHeight is that up to which no chain has outranked sealed. Head.Height <= sealedHeight <= sealed.getTip().Height.
+	sealedHeight uint64
+	// proposed has the head of the ballot's proposal, if Chain has ever lacked it or this member has proposed it. Otherwise it is zero.
+	proposed Chain
+	// isRequested is true once the ballot's proposer has been asked for that.
+	isRequested bool
+}
+
+// updateChains takes the locks of chains the first time, and later only their delivered heads.
+func (c *Closer) updateChains(chains []Chain) {
+	if c.senders == nil {
+		for _, sealed := range chains {
+			c.senders = append(c.senders, senderLocks{Chain: sealed, sealed: sealed, sealedHeight: sealed.getTip().Height})
+		}
+		// The rejoin has restored the certificate of every commit that an earlier start may have signed.
+		c.lockedBallot = c.report.GetBallot()
+	}
+	c.isEngineSynced = true
+	for sender, stored := range chains {
+		own := &c.senders[sender]
+		if stored.Head.Height <= own.Head.Height {
+			// A later engine can start from a damaged disk.
+			c.isEngineSynced = c.isEngineSynced && stored.hasPosition(own.Head.Position)
+			continue
+		}
+		own.Chain, own.sealed = own.advanceHead(stored.Head), own.sealed.advanceHead(stored.Head)
+		own.sealedHeight = min(max(own.sealedHeight, stored.Head.Height), own.sealed.getTip().Height)
+	}
+}
+
+// describeChains sets the Heights and Tips of status.
+func (c *Closer) describeChains(status *Status) {
+	for sender, own := range c.senders {
+		if status.Heights = append(status.Heights, own.Head.Height); len(own.Locks) > 0 {
+			status.Tips = append(status.Tips, Tip{Sender: sender, Digest: own.getTip().Digest})
+		}
+	}
+}
+
+// proposeHeads returns the tips of the merged chains, and keeps those for the voters that lack them.
+func (c *Closer) proposeHeads() (heads []evidence.Position) {
+	for sender := range c.senders {
+		own := &c.senders[sender]
+		own.proposed, heads = own.Chain, append(heads, own.getTip())
+	}
+	return heads
+}
+
+// canAttach reports whether the locks of sender that peer supplies can continue from this member's head.
+func (c *Closer) canAttach(peer *peerState, sender int) bool {
+	return peer.status != nil && peer.status.Heights != nil && peer.status.Heights[sender] <= c.senders[sender].Head.Height
+}
+
+// requestMissingTips asks one random holder for each tip that this member lacks. Liars that claim a tip and supply nothing
+// cost a few ballots, since each member that gets the tip becomes a holder.
+func (c *Closer) requestMissingTips() {
+	isRequested := map[Tip]bool{}
+	for _, member := range c.random.Perm(len(c.peers)) {
+		peer := &c.peers[member]
+		if member == c.Self || peer.status == nil {
+			continue
+		}
+		// A peer's rate may end before the last request.
+		for _, index := range c.random.Perm(len(peer.status.Tips)) {
+			if tip := peer.status.Tips[index]; !isRequested[tip] && c.canAttach(peer, tip.Sender) && !c.senders[tip.Sender].hasDigest(tip.Digest) {
+				isRequested[tip] = true
+				c.sendMessage(member, &LockRequest{Tip: tip})
+			}
+		}
+	}
+}
+
+func (c *Closer) supplyLocks(member int, request *LockRequest) {
+	own, rate := &c.senders[request.Sender], &c.peers[member].lockRate
+	locks := own.Locks
+	if own.proposed.hasDigest(request.Digest) {
+		locks = own.proposed.Locks
+	}
+	if len(locks) == 0 || rate.GetDebt(c.now.Counter) > lockBurst {
+		return
+	}
+	var size int64
+	for _, lock := range locks {
+		size += chain.EstimateSize(lock)
+	}
+	rate.Charge(c.now.Counter, ratelimit.ComputeCost(size*int64(len(c.peers)), lockBytesPerSecond))
+	c.sendMessage(member, &LockReply{Locks: locks})
+}
+
+func (c *Closer) mergeLocks(peer *peerState, reply *LockReply) {
+	sender := reply.Locks[0].Ready.Sender
+	own := &c.senders[sender]
+	supplied := attachLocks(c.Roster, own.Head, reply.Locks)
+	if len(supplied.Locks) == 0 {
+		return
+	}
+	_, keptHeight := own.sealed.mergeChain(c.Roster, supplied)
+	own.Chain, _ = own.mergeChain(c.Roster, supplied)
+	own.sealedHeight, c.isEngineSynced = min(own.sealedHeight, keptHeight), false
+	if peer.proposal != nil && peer == c.findProposer() && supplied.hasPosition(peer.proposal.Terms.Heads[sender]) {
+		own.proposed = supplied
+	}
+}
+
+// findChain returns one that has head, which is not below the delivered one.
+func (s *senderLocks) findChain(head evidence.Position) (found Chain, isFound bool) {
+	if s.hasPosition(head) {
+		return s.Chain, true
+	}
+	return s.proposed, head.Height > s.Head.Height && s.proposed.hasPosition(s.Head.Position) && s.proposed.hasPosition(head)
+}
+
+// acceptsHeads reports whether this member holds each of the heads that proposer offers, and each covers the
+// remaining locks of its seal. It requests those that it lacks.
+func (c *Closer) acceptsHeads(proposer int, heads []evidence.Position) bool {
+	isAccepted := c.isEngineSynced
+	for sender, head := range heads {
+		own := &c.senders[sender]
+		held, isHeld := own.findChain(head)
+		isMissing := !isHeld && head.Height > own.Head.Height
+		if isMissing && !own.isRequested && proposer != c.Self && c.canAttach(&c.peers[proposer], sender) {
+			own.isRequested = true
+			c.sendMessage(proposer, &LockRequest{Tip: Tip{Sender: sender, Digest: head.Digest}})
+		}
+		isAccepted = isAccepted && isHeld && head.Height >= own.sealedHeight && held.hasPosition(own.sealed.getPosition(own.sealedHeight))
+	}
+	return isAccepted
+}
+
+// storeChains stores the undelivered links up to heads that this member holds, and reports whether it has succeeded.
+// A prepare certificate can decide them in any later ballot, even if a certificate that was hidden has outranked them meanwhile.
+func (c *Closer) storeChains(heads []evidence.Position) bool {
+	var links []evidence.Delivery
+	for sender, head := range heads {
+		if held, isHeld := c.senders[sender].findChain(head); isHeld {
+			links = append(links, held.Locks[:head.Height-held.Head.Height]...)
+		}
+	}
+	links = slices.DeleteFunc(links, func(link evidence.Delivery) bool { return c.isStored[link.Ready.Digest] })
+	if len(links) > 0 && !c.StoreLinks(links) {
+		return false
+	}
+	for _, link := range links {
+		c.isStored[link.Ready.Digest] = true
+	}
+	return true
+}
