@@ -50,8 +50,8 @@ func (r *rules) runWalk(random *rand.Rand) (path []step, err error) {
 	var steps []step
 	for burstIndex := range burstCount {
 		steps = slices.DeleteFunc(r.AppendSteps(steps[:0], &current), func(next step) bool {
-			return next.kind == echoLink && int(next.round) > 2+burstIndex/10 || next.kind == sealVoter && burstIndex < firstSealIndex ||
-				next.kind == readyLink && current.voters[next.voter].locks[next.operand] == 0
+			isEarly := next.kind == echoLink && int(next.round) > 2+burstIndex/10 || next.kind == sealVoter && burstIndex < firstSealIndex
+			return isEarly || r.lacksLock(&current, next)
 		})
 		if len(steps) == 0 {
 			continue
@@ -80,6 +80,12 @@ func (r *rules) runWalk(random *rand.Rand) (path []step, err error) {
 		}
 	}
 	return path, nil
+}
+
+// lacksLock reports whether next is a ready or a repeated echo of a link that its voter has not locked.
+func (r *rules) lacksLock(s *state, next step) bool {
+	needsLock := next.kind == readyLink || next.kind == echoLink && r.Stamps != nil && r.Stamps[next.operand] != next.round
+	return needsLock && s.voters[next.voter].locks[next.operand] == 0
 }
 
 // drawTargets returns random voters, most often just enough to matter to a quorum.

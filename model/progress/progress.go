@@ -36,6 +36,7 @@ const (
 	ResetAgeOnRecertify  Mutation = "a higher round of the same link makes its lock young"
 	RepeatYoungLocks     Mutation = "every member is privileged to repeat an echo"
 	PublishSenderVotes   Mutation = "other members see the votes on a block of the sender that has no certificate"
+	RetrySlowly          Mutation = "a rejected proposer waits for the finishing timeout"
 	IgnoreRejections     Mutation = "the proposer does not adopt the certificate of a rejection"
 )
 
@@ -78,7 +79,9 @@ type state struct {
 	// item is the link and round of the honest block in flight. carried is the certificate in that block or in its rejection.
 	item, carried certificate
 	lastRound     uint8
-	isFinished    bool
+	// backoff counts the ticks until the next attempt.
+	backoff    uint8
+	isFinished bool
 	// hasByzantineEcho reports whether the Byzantine member echoes the honest block in flight.
 	hasByzantineEcho bool
 }
@@ -128,6 +131,10 @@ func (c *Config) applyTick(s *state) {
 		if c.Mutation != IgnoreRejections {
 			c.adoptCertificate(s, proposerIndex, s.carried, false)
 		}
+		if s.backoff > 0 {
+			s.backoff, s.carried = s.backoff-1, certificate{}
+			break
+		}
 		s.lastRound++
 		s.phase, s.carried = phaseEcho, s.voters[proposerIndex].lock
 		if s.item = (certificate{s.carried.link, s.lastRound}); s.carried.round == 0 {
@@ -168,6 +175,9 @@ func (c *Config) collectVotes(s *state) {
 	switch {
 	case acceptCount < voterCount:
 		s.phase, s.item, s.carried = phasePropose, certificate{}, blocking
+		if c.Mutation == RetrySlowly {
+			s.backoff = finishingTimeout
+		}
 	case s.phase == phaseEcho:
 		s.phase, s.carried = phaseReady, s.item
 	default:

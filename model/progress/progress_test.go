@@ -51,6 +51,7 @@ func TestEveryMutationStallsWithoutEnd(t *testing.T) {
 		{Mutation: RepeatYoungLocks, IsSenderHonest: true},
 		{Mutation: PublishSenderVotes, IsSenderHonest: true},
 		{Mutation: IgnoreRejections},
+		{Mutation: RetrySlowly},
 	} {
 		config.Certificates = []uint8{0, 1}
 		if tickCount, _ := MeasureStall(config); tickCount != Unbounded {
