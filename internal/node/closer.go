@@ -120,6 +120,10 @@ func (d *closerDriver) storeReport() bool {
 	if err == nil {
 		d.stored, err = report, d.node.superblock.RecordSeal(d.node.roster.Epoch)
 	}
+	// A member that rejoins a sealed epoch may commit nothing in it, and would begin the next one as if it had lost state.
+	if err == nil && d.node.driver.state.Load().isRejoined {
+		err = d.node.superblock.PrepareCommit(d.node.roster.Epoch, true)
+	}
 	if err != nil && !d.hasFailed {
 		d.node.logger.Error("cannot store the seal of the epoch: the node takes no part in the closing until it can", "error", err)
 	}

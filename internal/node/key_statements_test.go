@@ -1,36 +1,27 @@
 package node
 
 import (
-	"context"
-	"errors"
 	"os"
 	"path/filepath"
 	"testing"
-	"time"
 
 	"github.com/hillcrest-clearing/quorate/evidence"
 	"github.com/hillcrest-clearing/quorate/internal/epoch"
 	"github.com/hillcrest-clearing/quorate/internal/keyfile"
-	"github.com/hillcrest-clearing/quorate/internal/testkit/knownbug"
 	"github.com/hillcrest-clearing/quorate/internal/testkit/testroster"
-	"github.com/hillcrest-clearing/quorate/internal/wait"
 )
 
-// storeSealWithoutStatements returns a stopped cluster in which only the first host has a seal, in the format of the second release.
+// storeSealWithoutStatements returns a stopped cluster of the second release, in which only the first host has a seal.
 // The successor gives the first two members new keys.
 func storeSealWithoutStatements(t *testing.T) (*cluster, testroster.Epoch) {
 	t.Helper()
-	c := startEpochCluster(t, 1<<20)
+	c := newThreePhaseCluster(t)
 	applier := c.hosts[0]
-	c.publishBulletins(applier, "halt")
 	successor := testroster.Epoch{Group: c.Group, File: applier.settings.RosterFile}.NewSuccessor(nil, []string{"node-0", "node-1"})
 	successor.File.Addresses = applier.settings.PeerAddresses
-	for _, host := range c.hosts {
-		host.stop()
-	}
 	const countSize = 4
 	data := (&epoch.Report{Successor: successor.File}).Append(nil)
-	c.requireNoError(os.WriteFile(applier.closer.path, data[:len(data)-countSize], 0o600))
+	c.requireNoError(os.WriteFile(filepath.Join(applier.settings.DataDirectory, "seal"), data[:len(data)-countSize], 0o600))
 	return c, successor
 }
 
@@ -50,9 +41,10 @@ func TestClosingThatOneMemberBeganBeforeAnUpgradeEnds(t *testing.T) {
 	for _, host := range running {
 		c.startNode(host)
 	}
-	for _, host := range running {
-		c.waitUntil("the next epoch", func() bool { return host.service.GetNode().roster.Epoch == 2 })
-		host.Node = host.service.GetNode()
+	// The signed successor has three phases too.
+	c.waitForEpoch(3, running...)
+	if actual := c.hosts[0].roster.PreviousDigest; actual != successor.GetDigest() {
+		t.Errorf("the roster of epoch 2 is %s, expected the signed successor %s", actual, successor.GetDigest())
 	}
 	c.publishBulletins(c.hosts[0], "resume")
 }
@@ -64,19 +56,10 @@ func TestGroupReplacesASuccessorOfAnEarlierReleaseInWhichTooManyHostsLeave(t *te
 	for _, host := range c.hosts[:3] {
 		c.startNode(host)
 	}
-	ctx, cancel := context.WithTimeout(t.Context(), 5*c.Limits.BlockLifetime)
-	defer cancel()
-	var violation error
-	if !wait.ForCondition(ctx, 10*time.Millisecond, func() bool { return c.hosts[1].service.GetNode().GetHealth().CanPublish }) {
-		violation = errors.New("member 1 cannot publish while n-f members run")
-	}
-	knownbug.ExpectFailure(t, "F199", violation)
-
+	c.waitForEpoch(2, c.hosts[:3]...)
 	c.startNode(c.hosts[3])
-	c.publishBulletins(c.hosts[1], "resume")
-	sealed := c.hosts[0]
-	c.hosts[0], c.hosts[1] = c.hosts[1], sealed // changeEpoch applies at the first host.
-	c.changeEpoch()
-	sealed.Node = sealed.service.GetNode()
-	c.publishBulletins(sealed, "resume")
+	c.waitForEpoch(2, c.hosts[3])
+	for _, host := range c.hosts {
+		c.publishBulletins(host, "resume")
+	}
 }
