@@ -73,6 +73,7 @@ const (
 	TrustNonEmptyDisk   Mutation = "a voter with a non-empty disk does not rejoin"
 	CountOneAnswerFewer Mutation = "a rejoin needs only q-2 answers"
 	CountLateAnswers    Mutation = "an answer counts from a process that started after the query"
+	AwaitDelivery       Mutation = "an answer counts only once its locks are delivered"
 	MergeNoLocks        Mutation = "a rejoin does not merge locks"
 	MergeNoRounds       Mutation = "a rejoin does not raise the round of a link that it holds"
 	MergeNoSeal         Mutation = "a rejoin does not inherit a seal"

@@ -103,7 +103,7 @@ func (r *replay) applyToBoth(next step) (err error) {
 	case mergeAnswer:
 		r.table.ApplyStep(&r.state, next)
 		if wasMerged, isMerged := product.mergeAnswer(r.products[next.operand]); !isMerged || wasMerged && before != current.locks {
-			err = fmt.Errorf("the answer counts as merged: %t before its links and %t after them, from locks %v", wasMerged, isMerged, before)
+			err = fmt.Errorf("the answer counts as merged: %t before its links and %t after them", wasMerged, isMerged)
 		}
 	default:
 		r.table.ApplyStep(&r.state, next)
@@ -165,7 +165,8 @@ func (r *replay) compareEchoes(product *productVoter, next step) error {
 		links, items.Proposed = slices.Insert(links, 0, link), slices.Insert(items.Proposed, 0, r.links[link])
 	}
 	if links == nil {
-		links, items.Repetitions = []int{next.operand}, []wire.Repetition{{Sender: roletest.Sender, Ready: r.links[next.operand].Ready.Digest}}
+		links = []int{next.operand}
+		items.Repetitions = []wire.Repetition{{Sender: roletest.Sender, Ready: r.links[next.operand].Ready.Digest}}
 	}
 	var expected []bool
 	for _, next.operand = range links {
@@ -186,7 +187,7 @@ func (r *replay) compareReady(product *productVoter, next step, isExpired bool) 
 	if current.locks[next.operand] == infiniteRound {
 		isAccepted = next.operand == product.getDeliveredHead()
 	}
-	r.setTime(round.Add(r.Roster.Limits.BlockLifetime))
+	r.setTime(round.Add(r.Limits.BlockLifetime))
 	if !isExpired {
 		r.setTime(r.GetTime() - 1)
 	}

@@ -68,7 +68,7 @@ func (p *productLinks) certifyChain(link int, round uint8) (links []evidence.Del
 	if p.certificates[key] == nil {
 		digest := ready.Digest
 		if round == infiniteRound {
-			digest = p.Roster.ComputeConfirmationDigest(digest)
+			digest = p.ComputeConfirmationDigest(digest)
 		}
 		p.certificates[key] = p.CertifyDigests(p.convertRound(round), digest)
 	}

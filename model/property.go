@@ -23,6 +23,8 @@ const (
 	NoDeadlock search.Property = "no deadlock"
 	// AnswerProgress: the heights of the last answers are delivered.
 	AnswerProgress search.Property = "answer progress"
+	// RejoinProgress: if all running voters restart, so that none votes, each can merge the answers of the others.
+	RejoinProgress search.Property = "rejoin progress"
 	// ClosingProgress: all running voters prepare an honest proposal, whichever certificates other members add to their seals.
 	ClosingProgress search.Property = "closing progress"
 )
@@ -36,7 +38,7 @@ func (r *rules) FindViolation(previous, s *state) search.Property {
 	hasChanged, hasSeal, rejoining := previous.groupState != s.groupState, r.IsUpgrade, set(0)
 	for index := range r.voterCount {
 		before, after := &previous.voters[index], &s.voters[index]
-		hasChanged = hasChanged || before.locks != after.locks || before.payloads != after.payloads ||
+		hasChanged = hasChanged || before.locks != after.locks || before.disk != after.disk || before.payloads != after.payloads ||
 			before.sealedLinks != after.sealedLinks || before.isSealed != after.isSealed || before.isRejoining != after.isRejoining
 		if hasSeal = hasSeal || after.isSealed; after.isRejoining {
 			rejoining |= newSet(index)
@@ -96,7 +98,29 @@ func (r *rules) findProgressViolation(s *state, stopped set, hasSeal bool) searc
 	if !r.canCloseEpoch(s, running, payloads, rounds{}, 0) {
 		return ClosingProgress
 	}
+	if !r.canRejoinTogether(running, payloads) {
+		return RejoinProgress
+	}
 	return ""
+}
+
+// canRejoinTogether reports whether each link of each answer is then locked at its round, or outranked.
+func (r *rules) canRejoinTogether(running []voter, payloads set) bool {
+	for index := range running {
+		locks := running[index].disk
+		for peer := range running {
+			r.mergeLocks(&locks, payloads, running[peer].disk)
+			for link, round := range running[peer].disk {
+				if round > 0 && r.Mutation == AwaitDelivery {
+					round = infiniteRound
+				}
+				if locks.getMaxRound(newSet(link)|r.conflicts[link]) < round {
+					return false
+				}
+			}
+		}
+	}
+	return true
 }
 
 // finishLocks lets each running voter propose its chain in new rounds until no lock changes.
