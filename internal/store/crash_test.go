@@ -115,6 +115,9 @@ func TestTornLogTailIsDropped(t *testing.T) {
 		interrupted, err := openStore(newTestOptions(errorfs.Wrap(image, errorfs.InjectorFunc(recorder.observeOperation))), tuning)
 		requireNoError(t, err)
 		requireNoError(t, interrupted.Close())
+		if recorder.image == nil { // The number of writes depends on the background work, so the power can fail after the last.
+			recorder.image = image.CrashClone(recorder.config)
+		}
 		recovered, err := openStore(newTestOptions(recorder.image), tuning)
 		requireNoError(t, err)
 		recoverModel(t, recovered, load.model)
