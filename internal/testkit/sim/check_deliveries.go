@@ -1,15 +1,16 @@
 package sim
 
 import (
+	"math"
+
 	"github.com/hillcrest-clearing/quorate/evidence"
 	"github.com/hillcrest-clearing/quorate/internal/broadcast"
-	"github.com/hillcrest-clearing/quorate/internal/durable"
 )
 
 // checkProposal requires that a node which publishes knows all earlier bulletins of
 // its member. Otherwise it could not detect the retry of an id.
 func (c *checker) checkProposal(p *process, batch *evidence.Batch, notAfter evidence.Time) {
-	if record := c.recordEntry(batch); notAfter != broadcast.NoDeadline {
+	if record := c.recordBatch(batch); notAfter != broadcast.NoDeadline {
 		record.notAfter = &notAfter
 	}
 	knownCount := p.disk.heads[p.member].LastSequence
@@ -42,11 +43,14 @@ func (c *checker) checkWrite(writer *host, write *broadcast.Write) {
 		c.failf("evidence", "%s stores a last link without a certificate for the senders %s", writer, &uncertified)
 	}
 	c.checkOrder(writer, write.Deliveries)
-	c.checkLinksAreComplete(writer, write.Deliveries)
-	c.checkLinksAreComplete(writer, write.Certified)
-	for _, link := range write.Links {
-		if durable.IsStripped(link) && (!write.IsSnapshot || writer.disk.offloaded[link.Ready.Digest] == nil) {
-			c.failf("durability", "%s locks %s without its link on disk", writer, describeEntry(link.Ready))
+	c.checkPayloads(writer, write.Certified)
+	for _, lock := range write.Certified {
+		switch {
+		case lock.Certificate == nil:
+		case !c.hasValidSignatures(lock.Certificate) || !c.roster.IsEchoed(lock) && !c.roster.IsConfirmed(lock):
+			c.failf("evidence", "%s locks %s with an invalid certificate", writer, describeEntry(lock.Ready))
+		case c.roster.IsEchoed(lock):
+			c.checkEchoed(c.recordLink(lock.Link), c.roster.ComputeRound(&lock.Certificate.BlockHeader))
 		}
 	}
 	for _, batch := range write.Dropped {
@@ -54,11 +58,11 @@ func (c *checker) checkWrite(writer *host, write *broadcast.Write) {
 	}
 }
 
-// checkLinksAreComplete requires that the stripped links of offloaded locks never leave the engine of owner.
-func (c *checker) checkLinksAreComplete(owner *host, deliveries []evidence.Delivery) {
-	for _, delivery := range deliveries {
-		if batch := delivery.GetBatch(); durable.IsStripped(delivery.Link) || batch != nil && batch.Payload == nil {
-			c.failf("evidence", "%s outputs an incomplete link of %s", owner, describeEntry(delivery.Ready))
+// checkPayloads requires that no link leaves the engine of owner without its payload.
+func (c *checker) checkPayloads(owner *host, links []evidence.Delivery) {
+	for _, link := range links {
+		if batch := link.GetBatch(); batch != nil && batch.Payload == nil {
+			c.failf("evidence", "%s outputs %s without its payload", owner, describeEntry(link.Ready))
 		}
 	}
 }
@@ -68,13 +72,12 @@ func (c *checker) checkDelivery(writer *host, delivery evidence.Delivery) {
 	if c.trace != nil {
 		c.logf("%s delivers %s", writer, describeEntry(ready))
 	}
-	c.recordEntry(ready)
-	c.checkAgreement(ready)
-	c.deliveredHeights[ready.Sender] = max(c.deliveredHeights[ready.Sender], ready.Height)
-	c.checkFirstDelivery(writer, ready)
-	record := c.recordEntry(ready)
+	record := c.recordLink(delivery.Link)
+	// The link is not final yet only if its relay has counted a vote of its own that is in no message so far.
+	c.checkAgreement(record, math.MaxInt64)
+	c.checkFirstDelivery(writer, record)
 	if certificate := delivery.Certificate; certificate != nil && certificate != record.checkedCertificate {
-		if !c.roster.IsCertified(delivery) || !c.hasValidSignatures(certificate) {
+		if !c.roster.IsConfirmed(delivery) || !c.hasValidSignatures(certificate) {
 			c.failf("evidence", "%s delivers %s with an invalid certificate", writer, describeEntry(ready))
 		}
 		record.checkedCertificate = certificate
@@ -83,8 +86,8 @@ func (c *checker) checkDelivery(writer *host, delivery evidence.Delivery) {
 	if batch == nil {
 		return
 	}
-	if len(batch.Payload) != int(batch.Size) || !c.hasValidSignatures(delivery.Echo) {
-		c.failf("evidence", "%s delivers %s without its payload or a valid echo certificate", writer, describeEntry(batch))
+	if len(batch.Payload) != int(batch.Size) {
+		c.failf("evidence", "%s delivers %s without its payload", writer, describeEntry(batch))
 	}
 	// A faulty sender may claim any time of acceptance, but its stamp still overlaps the batch's true lifetime.
 	proposed, interval := c.recordOutcome(batch, true), delivery.Stamp.ComputeInterval(batch.MinAccepted)
@@ -101,8 +104,8 @@ func (c *checker) checkDelivery(writer *host, delivery evidence.Delivery) {
 	}
 }
 
-func (c *checker) recordOutcome(batch *evidence.Batch, isDelivered bool) *entryRecord {
-	record := c.recordEntry(batch)
+func (c *checker) recordOutcome(batch *evidence.Batch, isDelivered bool) *batchRecord {
+	record := c.recordBatch(batch)
 	record.isDelivered, record.isDropped = record.isDelivered || isDelivered, record.isDropped || !isDelivered
 	if record.isDelivered && record.isDropped {
 		c.failf("outcome", "%s is both delivered and reported as dropped", describeEntry(batch))

@@ -35,7 +35,7 @@ func (c *checker) checkOrder(writer *host, deliveries []evidence.Delivery) {
 			continue
 		}
 		// A stamp can be ahead of the true time by the width of trusted time.
-		signedAt := c.recordEntry(delivery.Subject).signedAt.Add(-c.roster.Limits.MaxReadingWidth)
+		signedAt := c.recordBatch(delivery.GetBatch()).signedAt.Add(-c.roster.Limits.MaxReadingWidth)
 		for sender, head := range heads {
 			if c.wasWidelyDelivered(sender, head.Height+1, min(signedAt, writer.process.orderBounds.current)) {
 				c.failf("order across senders", "%s delivers %s before link %d of sender %d, which the group had delivered earlier",
@@ -48,7 +48,7 @@ func (c *checker) checkOrder(writer *host, deliveries []evidence.Delivery) {
 // wasWidelyDelivered reports whether the disks of n-q+1 honest members have had sender's link at height since before.
 func (c *checker) wasWidelyDelivered(sender int, height uint64, before evidence.Time) bool {
 	isEarlier := func(times []evidence.Time) bool { return height <= uint64(len(times)) && times[height-1] < before }
-	if !isEarlier(c.histories[sender].deliveredAt) {
+	if !isEarlier(c.deliveredAt[sender]) {
 		return false
 	}
 	holderCount := 0

@@ -2,46 +2,40 @@ package sim
 
 import "github.com/hillcrest-clearing/quorate/evidence"
 
-// streamHistory records when the honest members first reached each height of one sender. Index 0 is height 1.
-type streamHistory struct {
-	// certifiedAt is complete only if the group has at most checkedStreamCount members.
-	certifiedAt, deliveredAt []evidence.Time
-}
-
-func extendTimes(times []evidence.Time, height uint64, now evidence.Time) []evidence.Time {
-	for uint64(len(times)) < height {
-		times = append(times, now)
-	}
-	return times
-}
-
-// checkFirstDelivery requires that a quorum, less the faulty members, has stored a link as certified before any member delivers it.
-func (c *checker) checkFirstDelivery(writer *host, ready *evidence.Ready) {
-	history := &c.histories[ready.Sender]
-	if ready.Height <= uint64(len(history.deliveredAt)) {
+// checkFirstDelivery requires that a quorum, less the faulty members, has stored a link before any member delivers it.
+func (c *checker) checkFirstDelivery(writer *host, link *linkRecord) {
+	sender := link.Ready.Sender
+	if link.Ready.Height <= c.deliveredHeights[sender] {
 		return
 	}
-	history.deliveredAt = extendTimes(history.deliveredAt, ready.Height, c.getTrueTime())
-	var holders indexSet
-	for _, other := range c.hosts {
-		if other.maxCertifiedHeights[ready.Sender] >= ready.Height {
-			holders.addIndex(other.member)
+	c.deliveredHeights[sender], c.deliveredAt[sender] = link.Ready.Height, append(c.deliveredAt[sender], c.getTrueTime())
+	if link.storers.countUnion(&c.adversary.faultyMembers) < c.roster.GetQuorumSize() {
+		c.failf("confirmation", "%s delivers %s, which only the members %s have stored", writer, describeEntry(link.Ready), &link.storers)
+	}
+}
+
+// recordHolder notes that p has locked or delivered the chain of sender that ends with head.
+func (c *checker) recordHolder(p *process, sender int, head evidence.Digest) {
+	if sender >= len(p.checkedHeads) || p.checkedHeads[sender] == head {
+		return
+	}
+	p.checkedHeads[sender] = head
+	for link := c.links[head]; link != nil && !link.holders.containsIndex(p.member); link = c.links[link.Ready.Predecessor] {
+		link.holders.addIndex(p.member)
+		if link.heldAt == 0 && link.holders.countUnion(&c.adversary.faultyMembers) >= c.roster.GetQuorumSize() {
+			link.heldAt = c.getTrueTime()
 		}
 	}
-	if holders.countUnion(&c.adversary.faultyMembers) < c.roster.GetQuorumSize() {
-		c.failf("confirmation", "%s delivers %s, which only the members %s have stored", writer, describeEntry(ready), &holders)
-	}
 }
 
-// checkRelease requires that the release time of a confirmed delivery is not before an honest member held the link.
+// checkRelease requires that a quorum, less the faulty members, has held a confirmed link by the end of its release time.
 func (c *checker) checkRelease(delivery evidence.Delivery) {
-	ready := delivery.Ready
-	release, err := c.roster.ComputeStamp(delivery.Certificate, c.roster.ComputeConfirmationDigest(ready.Digest))
-	if err != nil || c.roster.GetMemberCount() > checkedStreamCount {
+	if c.roster.GetMemberCount() > checkedStreamCount {
 		return
 	}
-	if heldAt := c.histories[ready.Sender].certifiedAt[ready.Height-1]; release.Latest < heldAt || release.Earliest > c.getTrueTime() {
-		c.failf("release time", "%s reached an honest member at %s, and has the release time %v", describeEntry(ready), heldAt, release)
+	release, heldAt := c.roster.ComputeRelease(delivery), c.links[delivery.Ready.Digest].heldAt
+	if heldAt == 0 || release.Latest < heldAt || release.Earliest > c.getTrueTime() {
+		c.failf("release time", "%s reached a quorum at %s, and has the release time %v", describeEntry(delivery.Ready), heldAt, release)
 	}
 }
 
@@ -54,10 +48,10 @@ func (c *checker) checkCompleteness(p *process) {
 	if p.checkedThrough = through; through > c.getTrueTime() {
 		c.failf("completeness", "%s is complete through %s, which is in the future", p.host, through)
 	}
-	for sender, history := range c.histories {
-		if height := p.disk.heads[sender].Height; height < uint64(len(history.deliveredAt)) && history.deliveredAt[height] <= through {
+	for sender, times := range c.deliveredAt {
+		if height := p.disk.heads[sender].Height; height < uint64(len(times)) && times[height] <= through {
 			c.failf("completeness", "%s is complete through %s without link %d of sender %d, which was delivered at %s",
-				p.host, through, height+1, sender, history.deliveredAt[height])
+				p.host, through, height+1, sender, times[height])
 		}
 	}
 }

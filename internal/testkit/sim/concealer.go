@@ -12,9 +12,9 @@ import (
 type concealment struct {
 	// holder is the only member that gets the last certificate.
 	holder *host
-	// usesTwoStamps keeps the voters from certifying the link again by giving some another stamp, and not by raising their promise.
+	// usesTwoStamps keeps the voters from confirming the link again by having them echo another stamp, and not an opening entry.
 	usesTwoStamps bool
-	// hidesConfirmation shows the ready certificate to just enough voters, and hides the confirmation certificate.
+	// hidesConfirmation shows the echo certificate to just enough voters, and hides the confirmation certificate.
 	hidesConfirmation bool
 	// isPermanent stops the holder for good. Otherwise it is wiped.
 	isPermanent bool
@@ -25,12 +25,12 @@ type concealment struct {
 // concealer is a faulty sender and its own relay. It shows a certificate to one member, which can send nothing and is then lost.
 type concealer struct {
 	*host
-	// links is the sender's chain.
+	// links is the sender's chain. The last link has a certificate.
 	links []evidence.Delivery
-	// block is the block that gathers votes, or nil, and useCertificate takes its certificate.
-	block          *wire.Block
-	votes          []evidence.Vote
-	useCertificate func(*evidence.Certificate)
+	// block is nil, or the only block whose votes the concealer still uses.
+	block *craftedBlock
+	// leadTime is added to each round. It grows when a stamp has missed the arrival of its block.
+	leadTime time.Duration
 	// completedCount counts the attacks that have lost their holder.
 	completedCount int
 }
@@ -44,7 +44,7 @@ func addConcealer(owner *host) *concealer {
 
 // startRandomAttack abandons the previous attack. It reports whether more may follow.
 func (c *concealer) startRandomAttack() bool {
-	if !c.isRepaired {
+	if c.leadTime = 0; !c.isRepaired {
 		c.startAttack(concealment{
 			holder: drawElement(c.random, c.listHonestHosts()...), usesTwoStamps: c.drawChance(2), hidesConfirmation: c.drawChance(2),
 			isPermanent: c.drawChance(4), delay: drawElement(c.random, 0, c.drawLongDelay()),
@@ -60,89 +60,120 @@ func (c *concealer) getHead() evidence.Head {
 	return c.links[len(c.links)-1].GetHead()
 }
 
-func (c *concealer) signOpening(head evidence.Head) *evidence.Opening {
-	incarnation := head.Incarnation
-	for _, voter := range c.hosts {
-		incarnation = max(incarnation, voter.disk.getPromise(c.member))
-	}
-	opening := &evidence.Opening{Header: evidence.Header{Sender: c.member, Incarnation: incarnation + 1}, Predecessor: head.Position}
-	c.roster.SignEntry(opening, placeholderSigner{})
-	return opening
-}
-
-// signLink returns nil if echo gives subject no valid stamp.
-func (c *concealer) signLink(subject evidence.Entry, echo *evidence.Certificate) *evidence.Link {
-	ready := evidence.NewReady(c.getHead(), subject, echo)
-	c.roster.SignEntry(ready, placeholderSigner{})
-	link, _ := c.roster.NewLink(ready, subject, echo)
-	return link
-}
-
-// startAttack opens an incarnation in public, and then conceals its first batch.
-func (c *concealer) startAttack(plan concealment) {
-	members, opening := listMembers(c.roster), c.signOpening(c.getHead())
-	c.relayBlock(c.buildBlock(opening), members, func(echo *evidence.Certificate) {
-		link := c.signLink(opening, echo)
-		c.links = append(c.links, evidence.Delivery{Link: link})
-		c.relayBlock(c.buildBlock(link.Ready), members, func(certificate *evidence.Certificate) {
-			c.links[len(c.links)-1].Certificate = certificate
-			batch := c.signBatch(c.getHead(), c.getTrueTime(), []byte("hidden"))
-			c.relayBlock(c.buildBlock(batch), members, func(echo *evidence.Certificate) { c.concealBatch(plan, batch, echo) })
-		})
-	})
-}
-
-// divideVoters returns just enough honest members, the holder first, to make a quorum with the faulty ones, and the other honest members.
-func (c *concealer) divideVoters(holder *host) (required, others []int) {
-	required = []int{holder.member}
-	for _, member := range c.random.Perm(c.roster.GetMemberCount()) {
-		switch set := buildSet(required...); {
-		case member == holder.member || !c.hosts[member].isHonest():
-		case set.countUnion(&c.adversary.faultyMembers) < c.roster.GetQuorumSize():
-			required = append(required, member)
-		default:
-			others = append(others, member)
+// followDeliveries replaces the chain if it lacks a link that a host has delivered.
+func (c *concealer) followDeliveries() {
+	for _, other := range c.hosts {
+		head := other.disk.heads[c.member]
+		if head.Height > uint64(len(c.links)) || head.Height > 0 && c.links[head.Height-1].Ready.Digest != head.Digest {
+			c.links = other.disk.listChain(c.member)
 		}
 	}
-	return required, others
 }
 
-func (c *concealer) concealBatch(plan concealment, batch *evidence.Batch, echo *evidence.Certificate) {
-	link, other := c.signLink(batch, echo), c.signLink(batch, c.varyCertificate(echo))
-	if link == nil || other == nil {
+// echoOpening is echoSubject for a new opening entry.
+func (c *concealer) echoOpening(voters []int, proceed func()) {
+	c.followDeliveries()
+	c.echoSubject(c.signOpening(c.getHead()), voters, proceed)
+}
+
+// echoSubject has voters echo the next link, appends that with its certificate, which nobody else knows, and calls proceed.
+func (c *concealer) echoSubject(subject evidence.Entry, voters []int, proceed func()) {
+	round := c.computeTimelyRound().Add(c.leadTime)
+	link, err := c.roster.BuildLink(c.getHead(), subject, round)
+	if err != nil {
 		return
 	}
-	required, others := c.divideVoters(plan.holder)
-	block, voters := c.buildBlock(link.Ready, c.signOpening(link.GetHead())), slices.Concat(required, others)
-	if plan.usesTwoStamps {
-		c.adversary.sendCrafted(c.host, &wire.Supply{Deliveries: []evidence.Delivery{{Link: other}}}, others...)
-		c.adversary.sendCrafted(c.host, c.buildBlock(other.Ready), others...)
-		block, voters = c.buildBlock(link.Ready), required
-	}
-	c.links = append(c.links, evidence.Delivery{Link: link})
-	c.relayBlock(block, voters, func(certificate *evidence.Certificate) {
-		if !plan.hidesConfirmation {
-			c.revealToHolder(plan, evidence.Delivery{Link: link, Certificate: certificate})
-			return
+	c.relayBlock(round, buildProposal(link), voters, func(certificate *evidence.Certificate) {
+		if lock := (evidence.Delivery{Link: link, Certificate: certificate}); c.roster.IsEchoed(lock) {
+			c.links = append(c.links, lock)
+			proceed()
+		} else {
+			c.leadTime = 2*c.leadTime + c.roster.Limits.StampWindow
+			c.echoSubject(subject, voters, proceed)
 		}
-		c.links[len(c.links)-1].Certificate = certificate
-		confirmation := wire.Confirmation{Sender: c.member, Ready: link.Ready.Digest}
-		block := wire.NewBlock(c.roster, c.member, c.computeExpiry(), nil, confirmation)
-		c.relayBlock(block, required, func(confirming *evidence.Certificate) {
-			c.revealToHolder(plan, evidence.Delivery{Link: link, Certificate: confirming})
+	})
+}
+
+// confirmTip has voters lock and confirm the last link, keeps the certificate, and calls proceed.
+func (c *concealer) confirmTip(voters []int, proceed func()) {
+	tip := &c.links[len(c.links)-1]
+	items := buildConfirmation(tip.Link, c.roster.ComputeRound(&tip.Certificate.BlockHeader))
+	c.relayBlock(c.getTrueTime(), items, voters, func(certificate *evidence.Certificate) {
+		tip.Certificate = certificate
+		proceed()
+	})
+}
+
+// pushChain sends receivers the end of the chain.
+func (c *concealer) pushChain(receivers ...int) {
+	const suppliedCount = 4
+	if len(c.links) > 0 {
+		c.adversary.sendCrafted(c.host, buildPush(c.roster, c.links[max(0, len(c.links)-suppliedCount):]...), receivers...)
+	}
+}
+
+// relayBlock sends voters the end of the chain and a block of one item. It calls useCertificate once a quorum accepts that.
+func (c *concealer) relayBlock(round evidence.Time, items wire.Items, voters []int, useCertificate func(*evidence.Certificate)) {
+	c.block = c.craftBlock(round, items, func(block *craftedBlock) {
+		if block == c.block {
+			useCertificate(c.drawCertificate(block))
+		}
+	})
+	c.pushChain(voters...)
+	c.adversary.sendCrafted(c.host, c.block.Block, voters...)
+}
+
+// startAttack has an opening entry locked in public, and then conceals its first batch.
+func (c *concealer) startAttack(plan concealment) {
+	members := listMembers(c.roster)
+	c.echoOpening(members, func() {
+		c.pushChain(members...)
+		parent, required := c.getHead(), c.listRequiredVoters(plan.holder)
+		batch := c.signBatch(parent, c.getTrueTime(), []byte("hidden"))
+		conceal := func() {
+			rival := map[bool]evidence.Entry{true: batch, false: c.signOpening(parent)}[plan.usesTwoStamps]
+			c.proposeRival(parent, rival)
+			c.revealToHolder(plan, c.links[len(c.links)-1])
+		}
+		c.echoSubject(batch, required, func() {
+			if plan.hidesConfirmation {
+				c.confirmTip(required, conceal)
+			} else {
+				conceal()
+			}
 		})
 	})
 }
 
-// revealToHolder cuts the holder's outbound links, lets it store delivery, and then removes it if the fault bound allows.
-func (c *concealer) revealToHolder(plan concealment, delivery evidence.Delivery) {
+// listRequiredVoters returns just enough honest members, the holder first, to make a quorum with the faulty ones.
+func (c *concealer) listRequiredVoters(holder *host) []int {
+	required := []int{holder.member}
+	for _, member := range c.random.Perm(c.roster.GetMemberCount()) {
+		if set := buildSet(required...); member != holder.member && c.hosts[member].isHonest() &&
+			set.countUnion(&c.adversary.faultyMembers) < c.roster.GetQuorumSize() {
+			required = append(required, member)
+		}
+	}
+	return required
+}
+
+// proposeRival has each member without a lock above parent echo subject there, so that it confirms no earlier round of another link.
+func (c *concealer) proposeRival(parent evidence.Head, subject evidence.Entry) {
+	round := c.getTrueTime() + 1
+	if link, err := c.roster.BuildLink(parent, subject, round); err == nil {
+		c.adversary.sendCrafted(c.host, wire.NewBlock(c.roster, c.member, round, buildProposal(link)), listMembers(c.roster)...)
+	}
+}
+
+// revealToHolder cuts the holder's outbound links, lets it store link, and then removes it if the fault bound allows.
+func (c *concealer) revealToHolder(plan concealment, link evidence.Delivery) {
 	holder := plan.holder
 	c.schedule(plan.delay, nil, func() {
 		if c.isRepaired {
 			return
 		}
 		holder.cuts = computeComplement(indexSet{})
-		c.adversary.sendCrafted(c.host, &wire.Supply{Deliveries: []evidence.Delivery{delivery}}, holder.member)
+		c.adversary.sendCrafted(c.host, buildPush(c.roster, link), holder.member)
 		c.schedule(2*c.maxDelay+2*c.maxSyncTime, nil, func() {
 			if !c.isRepaired && holder.canBecomeFaulty() {
 				c.completedCount++
@@ -156,40 +187,7 @@ func (c *concealer) revealToHolder(plan concealment, delivery evidence.Delivery)
 	})
 }
 
-func (c *concealer) computeExpiry() evidence.Time {
-	return c.getTrueTime().Add(wire.ComputeVotingTime(c.roster))
-}
-
-func (c *concealer) buildBlock(entries ...evidence.Entry) *wire.Block {
-	return wire.NewBlock(c.roster, c.member, c.computeExpiry(), entries)
-}
-
-// relayBlock sends voters the end of the chain and block. It calls useCertificate once a quorum accepts the block's first item.
-func (c *concealer) relayBlock(block *wire.Block, voters []int, useCertificate func(*evidence.Certificate)) {
-	const suppliedCount = 4
-	c.block, c.votes, c.useCertificate = block, nil, useCertificate
-	for member := range c.adversary.faultyMembers.iterateDifference(&indexSet{}) {
-		c.votes = append(c.votes, c.adversary.buildFalseVote(member))
-	}
-	c.adversary.sendCrafted(c.host, &wire.Supply{Deliveries: c.links[max(0, len(c.links)-suppliedCount):]}, voters...)
-	c.adversary.sendCrafted(c.host, block, voters...)
-}
-
-func (c *concealer) receiveVote(message *wire.Vote) {
-	hasSameVoter := func(vote evidence.Vote) bool { return vote.Voter == message.Vote.Voter }
-	if c.block == nil || message.BlockDigest != c.block.Digest || !message.Vote.Accepts(0) || slices.ContainsFunc(c.votes, hasSameVoter) {
-		return
-	}
-	if c.votes = append(c.votes, message.Vote); len(c.votes) == c.roster.GetQuorumSize() {
-		slices.SortFunc(c.votes, func(a, b evidence.Vote) int { return a.Voter - b.Voter })
-		certificate := c.roster.NewCertificate(c.block.Header, c.votes)
-		c.block = nil
-		c.useCertificate(certificate)
-	}
-}
-
 // isMuted reports whether message of the sender's own Engine could advance its stream, and is therefore not sent.
 func isMuted(message wire.Message) bool {
-	kind := message.GetKind()
-	return kind == wire.KindSubmit || kind == wire.KindBlock || kind == wire.KindCertificate
+	return slices.Contains([]wire.Kind{wire.KindSubmit, wire.KindBlock, wire.KindCertificate}, message.GetKind())
 }

@@ -12,16 +12,16 @@ var deadlineSeedCount = flag.Uint64("deadline-seed-count", 200, "the number of s
 
 func TestSchedulesWithDeadlines(t *testing.T) {
 	t.Parallel()
-	var withdrawnCount uint64
+	var droppedCount uint64
 	for seed := *firstSeed; seed < *firstSeed+*deadlineSeedCount; seed++ {
 		result, err := runSeed(seed, true, nil)
 		if err != nil {
 			t.Fatalf("seed %d: %v", seed, err)
 		}
-		withdrawnCount += result.WithdrawnCount
+		droppedCount += result.DroppedCount
 	}
-	if t.Logf("%d batches were withdrawn", withdrawnCount); withdrawnCount == 0 {
-		t.Error("no batch was withdrawn, expected some")
+	if t.Logf("%d batches were dropped", droppedCount); droppedCount == 0 {
+		t.Error("no batch was dropped, expected some")
 	}
 }
 
@@ -41,9 +41,9 @@ func TestShortestDeadlinesRarelyCloseTheWindow(t *testing.T) {
 		}
 		s.runFor(step)
 	}
-	t.Logf("the window was closed in %d of %d steps, and %d batches were withdrawn", closedCount, stepCount, s.withdrawnCount)
-	if s.withdrawnCount == 0 || closedCount > stepCount/20 {
-		t.Errorf("%d batches were withdrawn and the window was closed in %d of %d steps, expected some and at most 5%%",
-			s.withdrawnCount, closedCount, stepCount)
+	t.Logf("the window was closed in %d of %d steps, and %d batches were dropped", closedCount, stepCount, s.droppedCount)
+	if s.droppedCount == 0 || closedCount > stepCount/20 {
+		t.Errorf("%d batches were dropped and the window was closed in %d of %d steps, expected some and at most 5%%",
+			s.droppedCount, closedCount, stepCount)
 	}
 }

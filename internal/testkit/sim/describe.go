@@ -3,6 +3,7 @@ package sim
 import (
 	"fmt"
 	"strings"
+	"time"
 
 	"github.com/hillcrest-clearing/quorate/evidence"
 	"github.com/hillcrest-clearing/quorate/internal/wire"
@@ -18,7 +19,8 @@ func describeEntry(entry evidence.Entry) string {
 	case *evidence.Batch:
 		return fmt.Sprintf("batch(%s sequences %d..%d)", name, entry.FirstSequence, entry.GetLastSequence())
 	case *evidence.Ready:
-		return fmt.Sprintf("ready(%s height %d of %x after %x)", name, entry.Height, entry.Subject[:3], entry.Predecessor[:3])
+		return fmt.Sprintf("link(%s height %d of %x after %x at %s)",
+			name, entry.Height, entry.Subject[:3], entry.Predecessor[:3], describeRound(entry.Time))
 	}
 	return name
 }
@@ -35,10 +37,28 @@ func describeDelivery(delivery evidence.Delivery) string {
 	return fmt.Sprintf("%s certified %t", describeEntry(delivery.Ready), delivery.Certificate != nil)
 }
 
+// describeRound returns round in the unit of the log's first column.
+func describeRound(round evidence.Time) string {
+	return fmt.Sprintf("%.6f", time.Duration(round-epoch).Seconds())
+}
+
 func describeSummary(summary wire.Summary) string {
-	return fmt.Sprintf("{height %d, tips %s, promises %s, %d echo locks}", summary.Height,
-		describeList(summary.Tips, func(tip wire.Tip) string { return fmt.Sprintf("%d %x", tip.Height, tip.Digest[:3]) }),
-		describeList(summary.Promises, func(opening *evidence.Opening) string { return describeEntry(opening) }), len(summary.EchoLocks))
+	return fmt.Sprintf("{height %d, tips %s}", summary.Height, describeList(summary.Tips, func(tip wire.Tip) string {
+		return fmt.Sprintf("%d %x in %s", tip.Height, tip.Digest[:3], describeRound(tip.Round))
+	}))
+}
+
+func describeBlock(block *wire.Block) string {
+	description := fmt.Sprintf("block %x of round %s: proposes %s, repeats %s, confirms %s, locks %s", block.Digest[:3], describeRound(block.Round),
+		describeList(block.Proposed, func(link *evidence.Link) string { return describeEntry(link.Ready) }),
+		describeList(block.Repetitions, func(item wire.Repetition) string { return fmt.Sprintf("%d %x", item.Sender, item.Ready[:3]) }),
+		describeList(block.Confirmations, func(item wire.Confirmation) string {
+			return fmt.Sprintf("%d %x in %s", item.Sender, item.Ready[:3], describeRound(item.Round))
+		}), describeList(block.Locks, describeDelivery))
+	if block.Previous != nil {
+		description += fmt.Sprintf(", after the certificate of %x", block.Previous.BlockDigest[:3])
+	}
+	return description
 }
 
 func describeMessage(message wire.Message) string {
@@ -46,7 +66,7 @@ func describeMessage(message wire.Message) string {
 	case *wire.Submit:
 		return "submit " + describeList(message.Entries, describeEntry)
 	case *wire.Block:
-		return fmt.Sprintf("block %x %s", message.Digest[:3], describeList(message.Entries, describeEntry))
+		return describeBlock(message)
 	case *wire.Term:
 		return fmt.Sprintf("request for term %d, complaint %t, omitted %t, %s",
 			message.Requested, message.IsComplaint, message.IsOmitted, describeTicket(message.Ticket))
@@ -57,7 +77,8 @@ func describeMessage(message wire.Message) string {
 	case *wire.Comparison:
 		return "comparison " + describeList(message.Entries, describeEntry)
 	case *wire.Supply:
-		return fmt.Sprintf("supply for purpose %d %s", message.Purpose, describeList(message.Deliveries, describeDelivery))
+		return fmt.Sprintf("supply for purpose %d %s, locks %s",
+			message.Purpose, describeList(message.Deliveries, describeDelivery), describeList(message.Locks, describeDelivery))
 	case *wire.Query:
 		return fmt.Sprintf("query %x", message.Nonce[:3])
 	case *wire.Answer:
@@ -66,7 +87,7 @@ func describeMessage(message wire.Message) string {
 				return fmt.Sprintf("%d %s", locked.Sender, describeSummary(locked.Summary))
 			}))
 	case *wire.LockRequest:
-		return fmt.Sprintf("lock request for sender %d, tip %x", message.Sender, message.Tip[:3])
+		return fmt.Sprintf("lock request for sender %d", message.Sender)
 	case *wire.LockReply:
 		return fmt.Sprintf("lock reply for sender %d %s %s",
 			message.Sender, describeSummary(message.Summary), describeList(message.Chain, describeDelivery))

@@ -1,25 +1,24 @@
 package sim
 
 import (
-	"maps"
 	"slices"
 
 	"github.com/hillcrest-clearing/quorate/evidence"
 	"github.com/hillcrest-clearing/quorate/internal/broadcast"
 	"github.com/hillcrest-clearing/quorate/internal/durable"
-	"github.com/hillcrest-clearing/quorate/internal/wire"
 )
 
 // disk is the synced state of a host. A write is atomic: a crash keeps all of it or none.
 type disk struct {
-	// heads and locks are indexed by sender.
-	heads      []evidence.Head
-	locks      []durable.Locks
-	deliveries []evidence.Delivery
-	// storedAt has, by sender, the true time of each delivery's write. Index 0 is height 1.
-	storedAt [][]evidence.Time
-	// offloaded is keyed by the digest of the ready entry.
-	offloaded map[evidence.Digest]*evidence.Link
+	roster *evidence.Roster
+	// heads and locks are indexed by sender. A sender's locks continue from its head.
+	heads         []evidence.Head
+	locks         [][]evidence.Delivery
+	equivocations []evidence.Equivocation
+	deliveries    []evidence.Delivery
+	// storedDigests and storedAt have, by sender, each delivery's digest and the true time of its write. Index 0 is height 1.
+	storedDigests [][]evidence.Digest
+	storedAt      [][]evidence.Time
 	// timeFloor is the highest Stamp.Earliest in deliveries.
 	timeFloor evidence.Time
 }
@@ -27,75 +26,47 @@ type disk struct {
 func newDisk(roster *evidence.Roster) *disk {
 	memberCount := roster.GetMemberCount()
 	return &disk{
-		heads:     make([]evidence.Head, memberCount),
-		locks:     make([]durable.Locks, memberCount),
-		storedAt:  make([][]evidence.Time, memberCount),
-		offloaded: map[evidence.Digest]*evidence.Link{},
+		roster: roster, heads: make([]evidence.Head, memberCount), locks: make([][]evidence.Delivery, memberCount),
+		storedDigests: make([][]evidence.Digest, memberCount), storedAt: make([][]evidence.Time, memberCount),
 	}
 }
 
 func (d *disk) clone() *disk {
-	cloned := &disk{heads: slices.Clone(d.heads), deliveries: slices.Clip(d.deliveries), timeFloor: d.timeFloor}
-	cloned.locks, cloned.offloaded = make([]durable.Locks, len(d.locks)), maps.Clone(d.offloaded)
-	cloned.storeLocks(d.collectLocks())
-	for _, times := range d.storedAt {
-		cloned.storedAt = append(cloned.storedAt, slices.Clip(times))
+	cloned := newDisk(d.roster)
+	cloned.deliveries, cloned.equivocations, cloned.timeFloor = slices.Clip(d.deliveries), slices.Clip(d.equivocations), d.timeFloor
+	for sender, head := range d.heads {
+		cloned.heads[sender], cloned.locks[sender] = head, slices.Clone(d.locks[sender])
+		cloned.storedDigests[sender], cloned.storedAt[sender] = slices.Clip(d.storedDigests[sender]), slices.Clip(d.storedAt[sender])
 	}
 	return cloned
 }
 
 // collectLocks returns a copy of the locks of all senders.
-func (d *disk) collectLocks() (collected durable.Locks) {
-	for _, locks := range d.locks {
-		collected.ApplyWrite(&durable.Write{Locks: locks})
-	}
-	return collected
+func (d *disk) collectLocks() durable.Locks {
+	return durable.Locks{Certified: slices.Concat(d.locks...), Equivocations: slices.Clone(d.equivocations)}
 }
 
-func (d *disk) storeLocks(locks durable.Locks) {
-	for _, opening := range locks.Openings {
-		d.locks[opening.Sender].Openings = append(d.locks[opening.Sender].Openings, opening)
-	}
-	for _, batch := range locks.Batches {
-		d.locks[batch.Sender].Batches = append(d.locks[batch.Sender].Batches, batch)
-	}
-	for _, link := range locks.Links {
-		d.locks[link.Ready.Sender].Links = append(d.locks[link.Ready.Sender].Links, link)
-	}
-	for _, link := range locks.Certified {
-		d.locks[link.Ready.Sender].Certified = append(d.locks[link.Ready.Sender].Certified, link)
-	}
-	for _, proof := range locks.Equivocations {
-		stored := &d.locks[proof.First.GetHeader().Sender]
-		stored.Equivocations = append(stored.Equivocations, proof)
-	}
-}
-
-func (d *disk) applyWrite(write *broadcast.Write) {
+// applyWrite takes the deliveries first: the locks of write may continue from them.
+func (d *disk) applyWrite(write *broadcast.Write, now evidence.Time) {
 	if write.IsSnapshot {
 		clear(d.locks)
+		d.equivocations = nil
 	}
-	d.storeLocks(write.Locks)
-	for _, link := range write.Offloaded {
-		d.offloaded[link.Ready.Digest] = link
-	}
-	if write.IsSnapshot {
-		maps.DeleteFunc(d.offloaded, func(_ evidence.Digest, l *evidence.Link) bool { return !d.hasLock(l.Ready) })
-	}
-	d.deliveries = append(d.deliveries, write.Deliveries...)
+	d.deliveries, d.equivocations = append(d.deliveries, write.Deliveries...), append(d.equivocations, write.Equivocations...)
 	for _, delivery := range write.Deliveries {
-		d.heads[delivery.Ready.Sender], d.timeFloor = delivery.GetHead(), max(d.timeFloor, delivery.Stamp.Earliest)
-	}
-}
-
-// readOffloadedLinks omits the links that a snapshot has released.
-func (d *disk) readOffloadedLinks(digests []evidence.Digest) (links []*evidence.Link) {
-	for _, digest := range digests {
-		if link := d.offloaded[digest]; link != nil {
-			links = append(links, link)
+		sender := delivery.Ready.Sender
+		d.heads[sender], d.timeFloor = delivery.GetHead(), max(d.timeFloor, delivery.Stamp.Earliest)
+		d.storedDigests[sender], d.storedAt[sender] = append(d.storedDigests[sender], delivery.Ready.Digest), append(d.storedAt[sender], now)
+		if locks := d.locks[sender]; len(locks) > 0 && locks[0].Ready.Digest == delivery.Ready.Digest {
+			d.locks[sender] = slices.Delete(locks, 0, 1)
+		} else {
+			d.locks[sender] = nil
 		}
 	}
-	return links
+	for _, lock := range write.Certified {
+		sender := lock.Ready.Sender
+		d.locks[sender] = durable.MergeLock(d.heads[sender], d.locks[sender], lock)
+	}
 }
 
 // readDeliveries returns the links above heights. It stops from maxLength on, once each sender's last link has a certificate.
@@ -115,48 +86,29 @@ func (d *disk) readDeliveries(heights []uint64, maxLength int) (deliveries []evi
 	return deliveries, false
 }
 
-// hasLock reports whether entry is stored as a promise, an echo lock or a ready lock.
-func (d *disk) hasLock(entry evidence.Entry) bool {
-	digest, locks := entry.GetHeader().Digest, &d.locks[entry.GetHeader().Sender]
-	return slices.ContainsFunc(locks.Links, func(link *evidence.Link) bool { return link.Ready.Digest == digest }) ||
-		slices.ContainsFunc(locks.Batches, func(batch *evidence.Batch) bool { return batch.Digest == digest }) ||
-		slices.ContainsFunc(locks.Openings, func(opening *evidence.Opening) bool { return opening.Digest == digest })
+// hasLock reports whether the link of ready is delivered, or whether it or a locked
+// descendant has a confirmation certificate, or an echo certificate of round or a later one.
+func (d *disk) hasLock(ready *evidence.Ready, round evidence.Time) bool {
+	digests, locks := d.storedDigests[ready.Sender], d.locks[ready.Sender]
+	if ready.Height <= uint64(len(digests)) {
+		return digests[ready.Height-1] == ready.Digest
+	}
+	index := slices.IndexFunc(locks, func(lock evidence.Delivery) bool { return lock.Ready.Digest == ready.Digest })
+	return index >= 0 && slices.ContainsFunc(locks[index:], func(lock evidence.Delivery) bool {
+		return lock.Certificate != nil && (d.roster.ComputeRound(&lock.Certificate.BlockHeader) >= round || d.roster.IsConfirmed(lock))
+	})
 }
 
-// getCertifiedHead returns the head of sender at a node that starts on d.
-func (d *disk) getCertifiedHead(sender int) evidence.Head {
-	if links := d.locks[sender].Certified; len(links) > 0 && links[len(links)-1].Ready.Height > d.heads[sender].Height {
-		return links[len(links)-1].GetHead()
+// getLockedHead returns the head of sender at a node that starts on d.
+func (d *disk) getLockedHead(sender int) evidence.Head {
+	if locks := d.locks[sender]; len(locks) > 0 {
+		return locks[len(locks)-1].GetHead()
 	}
 	return d.heads[sender]
 }
 
-// getPromise returns the lowest incarnation of sender in which a node that starts on d votes.
-func (d *disk) getPromise(sender int) uint64 {
-	promise := d.getCertifiedHead(sender).Incarnation
-	for _, opening := range d.locks[sender].Openings {
-		promise = max(promise, opening.Incarnation)
-	}
-	return promise
-}
-
-// hasFullEchoLocks reports whether d stores so many echo locks of batch's incarnation that a node which
-// starts on d echoes nothing, and whether they all last as long as the lock of batch would.
-func (d *disk) hasFullEchoLocks(batch *evidence.Batch) bool {
-	digests := map[evidence.Digest]bool{}
-	for _, lock := range d.locks[batch.Sender].Batches {
-		if lock.Incarnation == batch.Incarnation && lock.FirstSequence >= batch.FirstSequence {
-			digests[lock.Digest] = true
-		}
-	}
-	return len(digests) >= wire.MaxSummaryEchoLockCount
-}
-
-// hasFork reports whether d stores two conflicting ready entries of sender, of incarnation or a later one.
-// A node that starts on d then abstains, and needs no ready lock up to that incarnation.
-func (d *disk) hasFork(sender int, incarnation uint64) bool {
-	return slices.ContainsFunc(d.locks[sender].Equivocations, func(proof evidence.Equivocation) bool {
-		ready, isReady := proof.First.(*evidence.Ready)
-		return isReady && ready.Incarnation >= incarnation
-	})
+// listChain returns the delivered links of sender, and then the locked ones.
+func (d *disk) listChain(sender int) []evidence.Delivery {
+	isOther := func(link evidence.Delivery) bool { return link.Ready.Sender != sender }
+	return append(slices.DeleteFunc(slices.Clone(d.deliveries), isOther), d.locks[sender]...)
 }

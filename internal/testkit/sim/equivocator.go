@@ -1,35 +1,42 @@
 package sim
 
 import (
+	"math"
 	"slices"
 	"time"
 
 	"github.com/hillcrest-clearing/quorate/evidence"
+	"github.com/hillcrest-clearing/quorate/internal/broadcast/chain"
 	"github.com/hillcrest-clearing/quorate/internal/wire"
 )
 
-// equivocator is a Byzantine sender and its own relay. It signs a tree of links, sends each
-// block to some voters, and holds the votes and certificates for as long as it likes.
+// equivocator is a Byzantine sender and its own relay. It builds a tree of links, sends each block to some voters, and holds
+// the votes and certificates for as long as it likes. A faulty member does the same with the entries of other senders.
 type equivocator struct {
 	*host
-	// links holds the member's links that the equivocator has signed.
-	links  []*evidence.Link
-	blocks []*openBlock
-	// withholdsCertificates keeps all voters at one head, where conflicting entries stay acceptable.
+	// links holds the links that have an echo certificate.
+	links  []*treeLink
+	blocks []openBlock
+	// seenEntries holds signed entries of all senders, including those that their sender has given up.
+	seenEntries recentList[evidence.Entry]
+	// withholdsCertificates leaves the voters without locks for longer, so that conflicting links stay acceptable.
 	withholdsCertificates bool
 	// awaitsWipes times some blocks around the wipe of a voter.
 	awaitsWipes bool
 }
 
-// openBlock is a block of one entry, with the votes received so far.
-type openBlock struct {
-	*wire.Block
-	// predecessor is the head that the entry's link extends.
+// treeLink is a link of the equivocator, with its parent's head. parent is nil if the equivocator has not built that.
+type treeLink struct {
+	*evidence.Link
 	predecessor evidence.Head
-	// link is nil unless the entry is its ready entry.
-	link        *evidence.Link
-	votes       []evidence.Vote
-	isCertified bool
+	parent      *treeLink
+	// certificates are echo and confirmation certificates, in the order of their assembly.
+	certificates []*evidence.Certificate
+}
+
+type openBlock struct {
+	*craftedBlock
+	link *treeLink
 }
 
 func (a *adversary) addEquivocator(owner *host) {
@@ -40,84 +47,108 @@ func (a *adversary) addEquivocator(owner *host) {
 }
 
 func (e *equivocator) takeAction() bool {
+	const floodLength = 40
 	switch action := e.random.IntN(100); {
 	case e.adversary.isStopped:
 		return false
 	case action < 10 || len(e.blocks) == 0:
-		e.proposeOpening()
-	case action < 30:
+		head, parent := e.drawHead(e.member)
+		e.proposeLink(e.signOpening(head), head, parent)
+	case action < 25:
 		e.proposeBatch(0)
-	case action < 31:
-		for offset := range uint64(maxPendingCount / 4) {
+	case action < 26:
+		for offset := range uint64(floodLength) {
 			e.proposeBatch(offset << (e.random.IntN(2) * 20))
 		}
+	case action < 40 && len(e.seenEntries.elements) > 0:
+		e.proposeSeenEntry(drawElement(e.random, e.seenEntries.elements...))
+	case action < 45:
+		e.useVotes(drawRecent(e, e.blocks))
 	case action < 50:
-		e.useVotes(e.drawBlock())
-	case action < 60:
-		e.sendBlock(e.drawBlock())
+		e.sendBlock(drawRecent(e, e.blocks))
+	case action < 65 || len(e.links) == 0:
+		restamped := drawRecent(e, e.blocks).link
+		e.proposeLink(restamped.Subject, restamped.predecessor, restamped.parent)
+	case action < 75:
+		link := drawRecent(e, e.links)
+		e.openBlock(link, e.drawRound(), buildRepetition(link.Link))
+	case action < 90:
+		e.proposeConfirmation(drawRecent(e, e.links))
 	default:
-		old := e.drawBlock()
-		e.openBlock(old.Entries[0], old.predecessor, old.link)
+		link := drawRecent(e, e.links)
+		e.revealCertificate(link, drawElement(e.random, link.certificates...))
 	}
 	return true
 }
 
-// drawBlock favors recent blocks.
-func (e *equivocator) drawBlock() *openBlock {
-	return e.blocks[len(e.blocks)-1-e.random.IntN(min(len(e.blocks), 2<<e.random.IntN(5)))]
+// drawRecent favors the last of elements.
+func drawRecent[T any](e *equivocator, elements []T) T {
+	return elements[len(elements)-1-e.random.IntN(min(len(elements), 2<<e.random.IntN(5)))]
 }
 
-// drawHead returns the delivered head or the head after one of the recent links.
-func (e *equivocator) drawHead() evidence.Head {
-	if len(e.links) == 0 || e.drawChance(2) {
-		return e.disk.heads[e.member]
+// drawHead returns the delivered head of sender, its locked head, or the head after one of the recent links.
+func (e *equivocator) drawHead(sender int) (evidence.Head, *treeLink) {
+	if len(e.links) > 0 && e.drawChance(2) {
+		if link := drawElement(e.random, e.links[max(0, len(e.links)-4):]...); link.Ready.Sender == sender {
+			return link.GetHead(), link
+		}
 	}
-	return drawElement(e.random, e.links[max(0, len(e.links)-4):]...).GetHead()
+	return drawElement(e.random, e.disk.heads[sender], e.disk.getLockedHead(sender)), nil
 }
 
-func (e *equivocator) proposeOpening() {
-	head := e.drawHead()
-	incarnation := max(head.Incarnation+1, e.disk.getPromise(e.member)+e.random.Uint64N(2))
-	opening := &evidence.Opening{
-		Header: evidence.Header{Sender: e.member, Incarnation: incarnation}, Nonce: e.drawSeed(),
-		Predecessor: head.Position,
+// drawRound returns a round that is timely, backdated, in the future, or that of another block.
+func (e *equivocator) drawRound() evidence.Time {
+	if len(e.blocks) > 0 && e.drawChance(8) {
+		return drawRecent(e, e.blocks).Round
 	}
-	e.roster.SignEntry(opening, placeholderSigner{})
-	e.openBlock(opening, head, nil)
+	lifetime := e.roster.Limits.BlockLifetime
+	offset := drawElement(e.random, 0, 0, 0, 0, 0, -e.roster.Limits.StampWindow, -lifetime/4, lifetime/4, lifetime*2/3, 4*lifetime)
+	return e.computeTimelyRound().Add(offset)
 }
 
 // proposeBatch proposes a batch that starts gap sequences late, and may be backdated or postdated.
 func (e *equivocator) proposeBatch(gap uint64) {
-	head, accepted := e.drawHead(), e.getTrueTime()
+	head, parent := e.drawHead(e.member)
+	accepted, skipped := e.getTrueTime(), head
 	if e.drawChance(4) {
 		accepted = e.adversary.drawFalseInterval().Earliest
 	}
-	head.LastSequence += gap
-	e.openBlock(e.signBatch(head, accepted, e.drawBodies()...), head, nil)
+	skipped.LastSequence += gap
+	e.proposeLink(e.signBatch(skipped, accepted, e.drawBodies()...), head, parent)
 }
 
-// signBatch returns a batch after head that the Engine of h does not know.
-func (h *host) signBatch(head evidence.Head, accepted evidence.Time, bodies ...[]byte) *evidence.Batch {
-	batch := &evidence.Batch{
-		Header:  evidence.Header{Sender: h.member, Incarnation: head.Incarnation},
-		Opening: head.Opening, FirstSequence: head.LastSequence + 1,
-	}
-	batch.Payload, batch.PayloadSummary = h.buildPayload(accepted, bodies...)
-	h.roster.SignEntry(batch, placeholderSigner{})
-	return batch
-}
-
-// openBlock sends entry in a new block, whose expiry is sometimes later than a voter may accept.
-func (e *equivocator) openBlock(entry evidence.Entry, predecessor evidence.Head, link *evidence.Link) {
-	lifetime := e.roster.Limits.BlockLifetime
-	votingTime := wire.ComputeVotingTime(e.roster)
-	expiry := e.getTrueTime().Add(drawElement(e.random, lifetime/2, votingTime, votingTime, votingTime, 4*lifetime))
-	opened := &openBlock{Block: wire.NewBlock(e.roster, e.member, expiry, []evidence.Entry{entry}), predecessor: predecessor, link: link}
-	for member := range e.roster.GetMemberCount() {
-		if e.adversary.faultyMembers.containsIndex(member) {
-			opened.votes = append(opened.votes, e.adversary.buildFalseVote(member))
+// recordEntries keeps the signed entries of message. A faulty relay also races its own Engine with some of them.
+func (e *equivocator) recordEntries(message wire.Message) {
+	for _, entry := range listSignedEntries(message) {
+		e.seenEntries.addElement(e.random, entry)
+		if message.GetKind() == wire.KindSubmit && !e.adversary.isStopped && e.drawChance(4) {
+			e.proposeSeenEntry(entry)
 		}
 	}
+}
+
+func (e *equivocator) proposeSeenEntry(entry evidence.Entry) {
+	head, parent := e.drawHead(entry.GetHeader().Sender)
+	e.proposeLink(entry, head, parent)
+}
+
+func (e *equivocator) proposeLink(subject evidence.Entry, head evidence.Head, parent *treeLink) {
+	round := e.drawRound()
+	if link, err := e.roster.BuildLink(head, subject, round); err == nil {
+		e.openBlock(&treeLink{Link: link, predecessor: head, parent: parent}, round, buildProposal(link))
+	}
+}
+
+// proposeConfirmation names the round of one of the certificates of link, or one of no certificate.
+func (e *equivocator) proposeConfirmation(link *treeLink) {
+	round := e.roster.ComputeRound(&drawElement(e.random, link.certificates...).BlockHeader)
+	round = drawElement(e.random, round, round, round, link.Ready.Time, round-1, e.getTrueTime())
+	e.openBlock(link, e.drawRound(), buildConfirmation(link.Link, round))
+}
+
+func (e *equivocator) openBlock(link *treeLink, round evidence.Time, items wire.Items) {
+	opened := openBlock{link: link}
+	opened.craftedBlock = e.craftBlock(round, items, func(block *craftedBlock) { e.useVotes(openBlock{block, link}) })
 	e.blocks = append(e.blocks, opened)
 	if e.awaitsWipes && !e.isRepaired && e.drawChance(4) {
 		e.holdVoteOverWipe(opened, drawElement(e.random, e.hosts...))
@@ -128,114 +159,88 @@ func (e *equivocator) openBlock(entry evidence.Entry, predecessor evidence.Head,
 
 // holdVoteOverWipe gets the vote of victim, which then loses its disk and restarts
 // at once. The other voters receive block only just before it expires.
-func (e *equivocator) holdVoteOverWipe(block *openBlock, victim *host) {
+func (e *equivocator) holdVoteOverWipe(block openBlock, victim *host) {
 	e.sendBlockTo(block, victim.member)
-	e.schedule(2*e.maxDelay+2*e.maxSyncTime, nil, func() {
+	e.schedule(max(0, time.Duration(block.Round-e.getTrueTime()))+2*e.maxDelay+2*e.maxSyncTime, nil, func() {
 		if !e.isRepaired && victim.canBecomeFaulty() && !victim.hasLostState {
 			victim.replaceDisk(newDisk(e.roster))
 			victim.start()
 		}
 	})
-	e.schedule(time.Duration(block.Header.Expiry-e.getTrueTime())-e.maxDelay-maxSourceError, nil, func() { e.sendBlock(block) })
+	delay := time.Duration(block.Header.Expiry-e.getTrueTime()) - e.maxDelay - e.maxSyncTime - maxSourceError
+	e.schedule(max(0, delay), nil, func() { e.sendBlock(block) })
 }
 
 // sendBlock sends block to about as many members as its certificate needs.
-func (e *equivocator) sendBlock(block *openBlock) {
+func (e *equivocator) sendBlock(block openBlock) {
 	memberCount := e.roster.GetMemberCount()
 	receiverCount := min(memberCount, e.roster.GetQuorumSize()+e.random.IntN(3)-1)
 	e.sendBlockTo(block, e.random.Perm(memberCount)[:receiverCount]...)
 }
 
-func (e *equivocator) sendBlockTo(block *openBlock, members ...int) {
-	if block.link != nil {
-		e.adversary.sendCrafted(e.host, &wire.Supply{Deliveries: e.getChain(block.link)}, members...)
+// sendBlockTo first sends the lock that block needs.
+func (e *equivocator) sendBlockTo(block openBlock, members ...int) {
+	needed := block.link
+	if len(block.Proposed) > 0 {
+		needed = needed.parent
+	}
+	if needed != nil {
+		e.adversary.sendCrafted(e.host, buildPush(e.roster, needed.listChain(drawElement(e.random, needed.certificates...))...), members...)
 	}
 	e.adversary.sendCrafted(e.host, block.Block, members...)
 }
 
-// getChain returns link and its nearest ancestors, oldest first.
-func (e *equivocator) getChain(link *evidence.Link) []evidence.Delivery {
+// listChain returns l with certificate, after its nearest ancestors.
+func (l *treeLink) listChain(certificate *evidence.Certificate) []evidence.Delivery {
 	const maxLength = 4
-	chain := []evidence.Delivery{{Link: link}}
-	for _, older := range slices.Backward(e.links) {
-		if older.Ready.Digest == chain[0].Ready.Predecessor && len(chain) < maxLength {
-			chain = slices.Insert(chain, 0, evidence.Delivery{Link: older})
-		}
+	links := []evidence.Delivery{{Link: l.Link, Certificate: certificate}}
+	for older := l.parent; older != nil && len(links) < maxLength; older = older.parent {
+		links = slices.Insert(links, 0, evidence.Delivery{Link: older.Link})
 	}
-	return chain
+	return links
 }
 
-// supplyForks sends a rejoining member many stamps of the newest link's subject, and returns them as tips.
+// revealCertificate shows certificate to one member, with link or without.
+func (e *equivocator) revealCertificate(link *treeLink, certificate *evidence.Certificate) {
+	message := drawElement[wire.Message](e.random,
+		buildPush(e.roster, link.listChain(certificate)...), &wire.Certificate{Certificate: certificate})
+	e.adversary.sendCrafted(e.host, message, e.random.IntN(e.roster.GetMemberCount()))
+}
+
+// useVotes builds a certificate from a random quorum of block's votes. It shows even one whose stamp too few of them support.
+func (e *equivocator) useVotes(block openBlock) {
+	if len(block.votes) < e.roster.GetQuorumSize() {
+		return
+	}
+	link, certificate := block.link, e.drawCertificate(block.craftedBlock)
+	isEchoed := e.roster.IsEchoed(evidence.Delivery{Link: link.Link, Certificate: certificate})
+	if !isEchoed && len(block.Confirmations) == 0 {
+		e.adversary.sendCrafted(e.host, &wire.Certificate{Certificate: certificate}, listMembers(e.roster)...)
+		return
+	}
+	if link.certificates = append(link.certificates, certificate); len(link.certificates) == 1 {
+		e.links = append(e.links, link)
+	}
+	if !e.withholdsCertificates {
+		e.revealCertificate(link, certificate)
+	}
+	if isEchoed && (!e.withholdsCertificates || e.drawChance(4)) {
+		e.proposeConfirmation(link)
+	}
+}
+
+// supplyForks sends a rejoining member the recent links of the equivocator's own chain, and
+// returns them as tips. Some have false rounds, and sometimes they are as many as a summary holds.
 func (e *equivocator) supplyForks(member int) (tips []wire.Tip) {
-	for remaining := e.random.IntN(8); remaining > 0 && len(e.links) > 0; remaining-- {
-		original := e.links[len(e.links)-1]
-		ready, echo := *original.Ready, e.varyCertificate(original.Echo)
-		ready.Certificate = echo.Digest
-		e.roster.SignEntry(&ready, placeholderSigner{})
-		if link, err := e.roster.NewLink(&ready, original.Subject, echo); err == nil {
-			e.adversary.sendCrafted(e.host, &wire.Supply{Deliveries: e.getChain(link)}, member)
-			tips = append(tips, wire.Tip{Height: ready.Height, Digest: ready.Digest})
+	for _, link := range e.links[max(0, len(e.links)-e.random.IntN(8)):] {
+		if certificate := drawElement(e.random, link.certificates...); link.Ready.Sender == e.member {
+			e.adversary.sendCrafted(e.host, buildPush(e.roster, link.listChain(certificate)...), member)
+			round := drawElement(e.random, e.roster.ComputeRound(&certificate.BlockHeader), math.MaxInt64)
+			tips = append(tips, wire.Tip{Height: link.Ready.Height, Digest: link.Ready.Digest, Round: round})
 		}
+	}
+	if len(tips) > 0 && e.drawChance(2) {
+		return slices.Repeat(tips, chain.MaxLength)[:chain.MaxLength]
 	}
 	return tips
-}
-
-// signEchoLocks returns no batches, or enough to fill a rejoining member's echo locks.
-// They start at the next sequence or later.
-func (e *equivocator) signEchoLocks() (locks []*evidence.Batch) {
-	head := e.disk.heads[e.member]
-	if head.Incarnation == 0 || e.drawChance(2) {
-		return nil
-	}
-	head.LastSequence += drawElement[uint64](e.random, 0, 1, 1000)
-	for range wire.MaxSummaryEchoLockCount {
-		locks = append(locks, e.signBatch(head, e.getTrueTime(), []byte{1}).StripPayload())
-		head.LastSequence++
-	}
-	return locks
-}
-
-func (e *equivocator) receiveVote(vote *wire.Vote) {
-	if e.adversary.isStopped || !vote.Vote.Accepts(0) || vote.Vote.Signature != validSignature {
-		return
-	}
-	for _, block := range slices.Backward(e.blocks) {
-		if block.Digest != vote.BlockDigest {
-			continue
-		}
-		if !slices.ContainsFunc(block.votes, func(other evidence.Vote) bool { return other.Voter == vote.Vote.Voter }) {
-			block.votes = append(block.votes, vote.Vote)
-		}
-		if !block.isCertified {
-			e.useVotes(block)
-		}
-		return
-	}
-}
-
-// useVotes builds a certificate from a random quorum of block's votes. It signs a ready
-// entry for an echo certificate, and shows a ready certificate to one member.
-func (e *equivocator) useVotes(block *openBlock) {
-	quorumSize := e.roster.GetQuorumSize()
-	if len(block.votes) < quorumSize {
-		return
-	}
-	e.random.Shuffle(len(block.votes), func(i, j int) { block.votes[i], block.votes[j] = block.votes[j], block.votes[i] })
-	votes := slices.SortedFunc(slices.Values(block.votes[:quorumSize]), func(a, b evidence.Vote) int { return a.Voter - b.Voter })
-	certificate := e.roster.NewCertificate(block.Header, votes)
-	block.isCertified = true
-	if block.link != nil {
-		if !e.withholdsCertificates {
-			chain := e.getChain(block.link)
-			chain[len(chain)-1].Certificate = certificate
-			e.adversary.sendCrafted(e.host, &wire.Supply{Deliveries: chain}, e.random.IntN(e.roster.GetMemberCount()))
-		}
-		return
-	}
-	ready := evidence.NewReady(block.predecessor, block.Entries[0], certificate)
-	e.roster.SignEntry(ready, placeholderSigner{})
-	if link, err := e.roster.NewLink(ready, block.Entries[0], certificate); err == nil {
-		e.links = append(e.links, link)
-		e.openBlock(ready, block.predecessor, link)
-	}
 }

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/hillcrest-clearing/quorate/evidence"
 	"github.com/hillcrest-clearing/quorate/internal/wire"
 )
 
@@ -28,14 +29,16 @@ type host struct {
 	voterState wire.VoterState
 	// isDecommissioned is true if the host stays down for good, and so counts among the f.
 	isDecommissioned bool
-	// maxCertifiedHeights is indexed by sender. It has the highest certified heads that any disk of the host has stored.
-	maxCertifiedHeights []uint64
-	clock               hostClock
+	// confirmedLinks is indexed by sender. It has nil, or the highest link that is final with the vote of the host.
+	confirmedLinks []*linkRecord
+	clock          hostClock
 
 	// liar is nil for a host that follows the protocol.
 	liar *liar
 	// equivocator is nil unless the host also signs arbitrary entries.
 	equivocator *equivocator
+	// craftedBlocks holds the blocks that the host relays beside those of its Engine.
+	craftedBlocks map[evidence.Digest]*craftedBlock
 	// hiddenFrom holds the members that are connected to this host's twin instead.
 	hiddenFrom indexSet
 	// cuts holds the hosts that receive nothing from this one.
@@ -50,7 +53,7 @@ type host struct {
 
 func (s *simulation) addHost(member int) *host {
 	added := &host{simulation: s, index: len(s.hosts), member: member, disk: newDisk(s.roster), clock: s.drawHostClock()}
-	added.maxCertifiedHeights = make([]uint64, s.roster.GetMemberCount())
+	added.confirmedLinks, added.craftedBlocks = make([]*linkRecord, s.roster.GetMemberCount()), map[evidence.Digest]*craftedBlock{}
 	added.lastArrivals = make([]time.Duration, s.roster.GetMemberCount()+maxFloodingMemberCount)
 	s.hosts, s.hostsByMember[member] = append(s.hosts, added), append(s.hostsByMember[member], added)
 	return added

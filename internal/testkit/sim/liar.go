@@ -27,8 +27,6 @@ type liar struct {
 	concealer *concealer
 
 	received recentList[wire.Message]
-	// openings holds signed opening entries of all senders, to report as promises.
-	openings recentList[*evidence.Opening]
 }
 
 func newLiar(owner *host, mayFlood bool) *liar {
@@ -50,19 +48,13 @@ func (l *liar) filterInput(from int, message wire.Message) bool {
 		!l.adversary.faultyMembers.containsIndex(from) {
 		l.sendVariants(certificate)
 	}
+	if l.equivocator != nil {
+		l.equivocator.recordEntries(message)
+	}
 	switch message := message.(type) {
-	case *wire.Vote:
-		if l.concealer != nil {
-			l.concealer.receiveVote(message)
-		}
 	case *wire.Submit:
 		return !l.censors || !l.victims.containsIndex(from)
 	case *wire.Block:
-		for _, entry := range message.Entries {
-			if opening, isOpening := entry.(*evidence.Opening); isOpening {
-				l.openings.addElement(l.random, opening)
-			}
-		}
 		if l.acceptsAll {
 			l.filterOutput(from, &wire.Vote{BlockDigest: message.Digest, Vote: l.adversary.buildFalseVote(l.member)})
 		}
@@ -74,7 +66,6 @@ func (l *liar) filterInput(from int, message wire.Message) bool {
 			}
 			if l.equivocator != nil {
 				summaries[l.member].Tips = l.equivocator.supplyForks(from)
-				summaries[l.member].EchoLocks = l.equivocator.signEchoLocks()
 			}
 			report := wire.BuildReport(len(summaries), func(sender int) wire.Summary { return summaries[sender] })
 			l.adversary.sendCrafted(l.host, &wire.Answer{Nonce: message.Nonce, Report: report}, from)
@@ -84,7 +75,7 @@ func (l *liar) filterInput(from int, message wire.Message) bool {
 	return true
 }
 
-// sendVariants sends other valid certificates of the same block, to displace the one that a sender names.
+// sendVariants sends other valid certificates of the same block, some of which support no stamp.
 func (l *liar) sendVariants(certificate *evidence.Certificate) {
 	const variantCount = 3
 	for range variantCount {
@@ -105,19 +96,14 @@ func (h *host) varyCertificate(certificate *evidence.Certificate) *evidence.Cert
 	return h.roster.NewCertificate(certificate.BlockHeader, votes)
 }
 
-// drawSummary returns a summary that hides all state, or claims a head, a lock or an old promise.
+// drawSummary returns a summary that hides all state, or claims a head or a lock.
 func (l *liar) drawSummary(sender int) (summary wire.Summary) {
 	const claimOdds = 16
 	if l.drawChance(claimOdds) {
 		summary.Height = l.disk.heads[sender].Height + drawElement[uint64](l.random, 1, 1<<40)
 	}
 	if l.drawChance(claimOdds) {
-		summary.Tips = []wire.Tip{{Height: l.disk.heads[sender].Height + 1, Digest: l.drawSeed()}}
-	}
-	for _, opening := range l.openings.elements {
-		if opening.Sender == sender && len(summary.Promises) < 2 && l.drawChance(2) {
-			summary.Promises = append(summary.Promises, opening)
-		}
+		summary.Tips = []wire.Tip{{Height: l.disk.heads[sender].Height + 1, Digest: l.drawSeed(), Round: l.adversary.drawFalseInterval().Latest}}
 	}
 	return summary
 }
@@ -163,7 +149,10 @@ func (l *liar) alterMessage(message wire.Message) wire.Message {
 		}
 	case *wire.Supply:
 		if l.liesInCatchUp {
-			return &wire.Supply{Purpose: message.Purpose, HasMore: l.drawChance(2), Deliveries: l.damageDeliveries(message.Deliveries)}
+			return &wire.Supply{
+				Purpose: message.Purpose, HasMore: l.drawChance(2),
+				Deliveries: l.damageDeliveries(message.Deliveries), Locks: l.damageDeliveries(message.Locks),
+			}
 		}
 	case *wire.LockReply:
 		if l.liesInRejoin {
@@ -209,7 +198,7 @@ func (l *liar) alterVote(message wire.Vote) *wire.Vote {
 func (l *liar) damageDeliveries(deliveries []evidence.Delivery) (damaged []evidence.Delivery) {
 	for _, delivery := range deliveries {
 		if l.drawChance(4) {
-			delivery.Certificate = drawElement(l.random, nil, nil, delivery.Echo)
+			delivery.Certificate = drawElement(l.random, nil, nil, deliveries[0].Certificate)
 		}
 		if !l.drawChance(4) {
 			damaged = append(damaged, delivery)
@@ -218,19 +207,42 @@ func (l *liar) damageDeliveries(deliveries []evidence.Delivery) (damaged []evide
 	return damaged
 }
 
-// replayMessage sends an old message to a random member. Old entries travel in a new block.
+// replayMessage sends an old message to a random member. Old items travel in a new block, and old entries get a new stamp.
 func (l *liar) replayMessage() bool {
-	if len(l.received.elements) > 0 {
-		message, expiry := drawElement(l.random, l.received.elements...), l.getTrueTime().Add(l.roster.Limits.BlockLifetime/2)
-		switch old := message.(type) {
-		case *wire.Block:
-			message = wire.NewBlock(l.roster, l.member, expiry, old.Entries)
-		case *wire.Submit:
-			message = wire.NewBlock(l.roster, l.member, expiry, old.Entries)
-		}
-		l.adversary.sendCrafted(l.host, message, l.random.IntN(l.roster.GetMemberCount()))
+	if len(l.received.elements) == 0 {
+		return !l.adversary.isStopped
 	}
+	message, round := drawElement(l.random, l.received.elements...), l.computeTimelyRound()
+	var items wire.Items
+	if old, isBlock := message.(*wire.Block); isBlock {
+		items.Repetitions, items.Confirmations = slices.Clone(old.Repetitions), old.Confirmations
+		for _, link := range old.Proposed {
+			items.Repetitions = append(items.Repetitions, buildRepetition(link).Repetitions...)
+		}
+	}
+	for _, entry := range listSignedEntries(message) {
+		if link, err := l.roster.BuildLink(l.disk.getLockedHead(entry.GetHeader().Sender), entry, round); err == nil {
+			items.Proposed = append(items.Proposed, link)
+		}
+	}
+	if items.CountItems() > 0 {
+		message = wire.NewBlock(l.roster, l.member, round, items)
+	}
+	l.adversary.sendCrafted(l.host, message, l.random.IntN(l.roster.GetMemberCount()))
 	return !l.adversary.isStopped
+}
+
+// listSignedEntries returns the batches and opening entries that message submits or proposes.
+func listSignedEntries(message wire.Message) (entries []evidence.Entry) {
+	switch message := message.(type) {
+	case *wire.Submit:
+		return message.Entries
+	case *wire.Block:
+		for _, link := range message.Proposed {
+			entries = append(entries, link.Subject)
+		}
+	}
+	return entries
 }
 
 func (l *liar) alterHeights(heights []uint64) []uint64 {

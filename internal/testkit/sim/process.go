@@ -27,13 +27,14 @@ type process struct {
 	peers *peerLayer
 	// write is the write in progress, or nil.
 	write     *broadcast.Write
-	isLoading bool
 	timer     timer
 	reachable indexSet
 	publisher publisher
 	// isRefreshScheduled is true from a change of topology until the process detects it.
 	isRefreshScheduled bool
 	nextCheckedSender  int
+	// checkedHeads has the last checked head of each sender.
+	checkedHeads [checkedStreamCount]evidence.Digest
 	// checkedThrough is the last checked value of GetCompleteThrough.
 	checkedThrough evidence.Time
 	orderBounds    orderBounds
@@ -43,7 +44,7 @@ func newProcess(owner *host) *process {
 	started := &process{host: owner}
 	started.timer = timer{process: started, at: never, action: func() { started.engine.Tick(started.readNow()) }}
 	config := broadcast.Config{Roster: owner.roster, Self: owner.member, Signer: placeholderSigner{}, Seed: owner.drawSeed()}
-	config.MaxLockBytes, config.VoterState = owner.maxLockBytes, owner.voterState
+	config.VoterState = owner.voterState
 	config.IsCopy = owner.voterState == wire.VoterRestored
 	if owner.runsPeerLayer {
 		started.peers = newPeerLayer(started)
@@ -80,8 +81,8 @@ func (p *process) receiveMessage(from int, message wire.Message) {
 	if p.trace != nil {
 		p.logf("%s receives from %d: %s", p.host, from, describeMessage(message))
 	}
-	if vote, isVote := message.(*wire.Vote); isVote && p.equivocator != nil {
-		p.equivocator.receiveVote(vote)
+	if vote, isVote := message.(*wire.Vote); isVote {
+		p.receiveCraftedVote(vote)
 	}
 	if p.liar == nil || p.liar.filterInput(from, message) {
 		p.engine.Step(p.readNow(), from, message)
@@ -109,7 +110,6 @@ func (p *process) refreshLinks() {
 // flushOutput performs the Engine's effects after an input, and checks its state.
 func (p *process) flushOutput() {
 	output := p.engine.TakeOutput()
-	p.removeWithdrawn(output.Withdrawn)
 	if p.peers != nil {
 		if p.peers.budgets.SetRelays(p.engine.GetRelays()) {
 			p.peers.tree.RetireBlocks()
@@ -139,9 +139,6 @@ func (p *process) flushOutput() {
 	if !p.engine.HasWrite() {
 		p.advanceOrderBound()
 	}
-	if !p.isLoading && p.engine.HasLoad() {
-		p.startLoad()
-	}
 	p.timer.setDeadline(p.engine.GetDeadline())
 	if !p.isHonest() {
 		return
@@ -150,7 +147,9 @@ func (p *process) flushOutput() {
 	p.checker.checkCompleteness(p)
 	if p.hasLostState && p.engine.IsRejoined() {
 		p.hasLostState, p.voterState = false, wire.VoterIntact
-		p.checker.checkRejoin(p.host)
+		for sender := range p.confirmedLinks {
+			p.checker.checkLockIsKept(p.host, sender)
+		}
 	}
 }
 
@@ -199,31 +198,20 @@ func (p *process) startWrite() {
 	})
 }
 
-// startLoad lets time pass both before and after the read, as the engine and the disk may change in either period.
-func (p *process) startLoad() {
-	load := p.engine.GetLoad()
-	p.isLoading = true
-	p.schedule(p.drawDuration(p.maxSyncTime), func() {
-		links := p.disk.readOffloadedLinks(load.Digests)
-		p.schedule(p.drawDuration(p.maxSyncTime), func() {
-			p.isLoading = false
-			p.engine.HandleLoad(p.readNow(), load.Sender, links)
-		})
-	})
-}
-
 func (h *host) storeWrite(write *broadcast.Write) {
 	for _, links := range [][]evidence.Delivery{write.Certified, write.Deliveries} {
 		for _, link := range links {
-			h.maxCertifiedHeights[link.Ready.Sender] = max(h.maxCertifiedHeights[link.Ready.Sender], link.Ready.Height)
+			h.checker.recordLink(link.Link).storers.addIndex(h.member)
 		}
 	}
-	if h.isHonest() {
-		h.checker.checkWrite(h, write)
+	if !h.isHonest() {
+		h.disk.applyWrite(write, h.getTrueTime())
+		return
 	}
-	h.disk.applyWrite(write)
-	for _, link := range write.Deliveries {
-		h.disk.storedAt[link.Ready.Sender] = extendTimes(h.disk.storedAt[link.Ready.Sender], link.Ready.Height, h.getTrueTime())
+	h.checker.checkWrite(h, write)
+	h.disk.applyWrite(write, h.getTrueTime())
+	for _, lock := range write.Certified {
+		h.checker.checkLockIsKept(h, lock.Ready.Sender)
 	}
 }
 

@@ -70,24 +70,12 @@ func (s *simulation) drawDeadline() evidence.Time {
 	return s.getTrueTime().Add(s.drawDuration(drawElement(s.random, 8*(s.maxDelay+s.maxSyncTime), 2*s.roster.Limits.BlockLifetime)))
 }
 
-// removeWithdrawn requires that withdrawn are the last pending batches.
-func (p *process) removeWithdrawn(withdrawn []*evidence.Batch) {
-	pending := p.publisher.pending
-	keptCount := len(pending) - len(withdrawn)
-	if keptCount < 0 || !slices.Equal(pending[keptCount:], withdrawn) {
-		p.failf("order", "%s withdraws %d batches that are not the last of its %d", p.host, len(withdrawn), len(pending))
-	}
-	for _, batch := range withdrawn {
-		p.checker.recordOutcome(batch, false)
-	}
-	p.publisher.pending, p.withdrawnCount = pending[:keptCount], p.withdrawnCount+uint64(len(withdrawn))
-}
-
 // settleBatches removes the pending batches whose outcome is in the synced write.
 func (p *process) settleBatches(write *broadcast.Write) {
+	p.droppedCount += uint64(len(write.Dropped))
 	p.publisher.pending = slices.DeleteFunc(p.publisher.pending, func(batch *evidence.Batch) bool {
 		if slices.ContainsFunc(write.Deliveries, func(delivery evidence.Delivery) bool { return delivery.Ready.Subject == batch.Digest }) {
-			p.publisher.lastDeliveredAt = p.checker.entries[batch.Digest].signedAt
+			p.publisher.lastDeliveredAt = p.checker.batches[batch.Digest].signedAt
 			return true
 		}
 		return slices.ContainsFunc(write.Dropped, func(dropped *evidence.Batch) bool { return dropped.Digest == batch.Digest })

@@ -21,8 +21,8 @@ type Result struct {
 	TreeBroadcastCount uint64
 	// ForwardedCount is the number of envelopes that forwarders passed on.
 	ForwardedCount uint64
-	// WithdrawnCount is the number of batches that were withdrawn at a deadline.
-	WithdrawnCount uint64
+	// DroppedCount is the number of batches that their senders reported as dropped.
+	DroppedCount uint64
 	// ConvergenceTime is the simulated time from the repair to convergence.
 	ConvergenceTime time.Duration
 }
@@ -34,7 +34,6 @@ func RunSchedule(seed uint64, trace io.Writer) (Result, error) { return runSeed(
 func runSeed(seed uint64, hasDeadlines bool, trace io.Writer) (Result, error) {
 	random := rand.New(rand.NewPCG(seed, 0))
 	settings := drawSettings(random)
-	settings.maxLockBytes = selectMaxLockBytes(seed)
 	settings.selectPeerLayer(seed)
 	settings.hasDeadlines = hasDeadlines
 	return newSimulation(settings, random, trace).runSchedule()
@@ -53,7 +52,7 @@ func (s *simulation) runSchedule() (result Result, err error) {
 		s.requireConvergence()
 		result.ConvergenceTime = s.elapsed - duration
 	})
-	result.EventCount, result.ForwardedCount, result.WithdrawnCount = s.eventCount, s.forwardedCount, s.withdrawnCount
+	result.EventCount, result.ForwardedCount, result.DroppedCount = s.eventCount, s.forwardedCount, s.droppedCount
 	result.TreeBroadcastCount = s.treeBroadcastCount
 	for _, height := range s.checker.deliveredHeights {
 		result.DeliveredCount += height

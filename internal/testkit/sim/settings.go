@@ -18,8 +18,6 @@ type settings struct {
 	siteDelay time.Duration
 	// maxSupplyLength is the number of links from which a catch-up reply is cut short.
 	maxSupplyLength int
-	// maxLockBytes is broadcast.Config.MaxLockBytes.
-	maxLockBytes int64
 	// encodesMessages passes honest messages through package wire too, which is slower than sharing pointers.
 	encodesMessages bool
 	// runsClockProtocol takes trusted time from package clock, and not from an oracle.
@@ -53,9 +51,6 @@ func drawSettings(random *rand.Rand) settings {
 		runsClockProtocol: random.IntN(16) == 0,
 	}
 }
-
-// selectMaxLockBytes gives half of the seeds a limit that offloads every lock, or all but a few.
-func selectMaxLockBytes(seed uint64) int64 { return []int64{0, 1, 0, 4 << 10}[seed%4] }
 
 // selectPeerLayer gives a fifth of the seeds the peer layer, and one in fifty a group that is large enough for a tree.
 func (s *settings) selectPeerLayer(seed uint64) {

@@ -33,8 +33,8 @@ type simulation struct {
 	elapsed    time.Duration
 	events     eventQueue
 	eventCount uint64
-	// treeBroadcastCount, forwardedCount and withdrawnCount are those of Result.
-	treeBroadcastCount, forwardedCount, withdrawnCount uint64
+	// treeBroadcastCount, forwardedCount and droppedCount are those of Result.
+	treeBroadcastCount, forwardedCount, droppedCount uint64
 	// isRepaired is true once the faults of hosts and links have ended.
 	isRepaired bool
 
