@@ -48,13 +48,16 @@ func BenchmarkDeliveryRound(b *testing.B) {
 			node.disk, node.elapsed = newDisk(group.Roster), -2*group.Limits.BlockLifetime
 			copy(node.disk.heads, heads)
 			node.rejoinEmptyGroup()
+			node.electRelay(relayMember)
 			b.StartTimer()
 		}
 		before := node.engine.GetCounters()
 		for _, message := range rounds[index%roundCount] {
 			node.engine.Step(node.readNow(), relayMember, message)
-			node.engine.TakeWrite(node.readNow(), false)
-			node.engine.ConfirmSync(node.readNow())
+			if node.engine.HasWrite() {
+				node.engine.TakeWrite(node.readNow(), false)
+				node.engine.ConfirmSync(node.readNow())
+			}
 			node.engine.TakeOutput()
 		}
 		after := node.engine.GetCounters()
@@ -68,22 +71,19 @@ func BenchmarkDeliveryRound(b *testing.B) {
 func buildDeliveryRounds(group *testroster.Group, heads []evidence.Head, roundCount int) [][]wire.Message {
 	rounds := make([][]wire.Message, roundCount)
 	for index := range rounds {
-		relayEntries := func(entries []evidence.Entry) *evidence.Certificate {
-			block := wire.NewBlock(group.Roster, relayMember, epoch.Add(group.Limits.BlockLifetime/2), entries)
-			certificate := group.NewCertificate(block.Header, group.Certify(epoch, entries...).Votes)
+		relayItems := func(items wire.Items) {
+			block := wire.NewBlock(group.Roster, relayMember, epoch, items)
+			certificate := group.NewCertificate(block.Header, group.CertifyDigests(epoch, block.Header.Entries...).Votes)
 			rounds[index] = append(rounds[index], block, &wire.Certificate{Certificate: certificate})
-			return certificate
 		}
-		var batches, readyEntries []evidence.Entry
+		var proposals, confirmations wire.Items
 		for sender := senderMember; sender < len(heads); sender++ {
-			batches = append(batches, group.SignBatch(sender, heads[sender], epoch, evidence.Content{Body: []byte{1}}))
+			link, _ := group.BuildLink(heads[sender], group.SignBatch(sender, heads[sender], epoch, evidence.Content{Body: []byte{1}}), epoch)
+			heads[sender], proposals.Proposed = link.GetHead(), append(proposals.Proposed, link)
+			confirmations.Confirmations = append(confirmations.Confirmations, buildConfirmation(link, epoch).Confirmations...)
 		}
-		echo := relayEntries(batches)
-		for _, batch := range batches {
-			link := group.SignLink(heads[batch.GetHeader().Sender], batch, echo)
-			heads[link.Ready.Sender], readyEntries = link.GetHead(), append(readyEntries, link.Ready)
-		}
-		relayEntries(readyEntries)
+		relayItems(proposals)
+		relayItems(confirmations)
 	}
 	return rounds
 }

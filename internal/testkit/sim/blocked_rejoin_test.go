@@ -5,13 +5,12 @@ import (
 	"time"
 
 	"github.com/hillcrest-clearing/quorate/evidence"
-	"github.com/hillcrest-clearing/quorate/internal/broadcast/chain"
 	"github.com/hillcrest-clearing/quorate/internal/wire"
 )
 
 // replyWithChain answers a request of the query with nonce as otherMember, whose state is summary.
 func (n *testedNode) replyWithChain(nonce evidence.Digest, summary wire.Summary, links ...*evidence.Link) {
-	n.receive(otherMember, &wire.LockReply{Nonce: nonce, Sender: senderMember, Summary: summary, Chain: chain.WrapLinks(links)})
+	n.receive(otherMember, &wire.LockReply{Nonce: nonce, Sender: senderMember, Summary: summary, Chain: n.buildLocks(links...)})
 	n.advanceTime(200 * time.Millisecond)
 }
 
@@ -30,23 +29,27 @@ func TestRejoinSkipsATipOnlyOnProofThatItsHeadContradictsIt(t *testing.T) {
 	node.requireRejoined(false)
 	node.replyWithChain(nonce, summary, first, second)
 	node.requireRejoined(true)
-	node.requireAccepted(node.signBatchLink(head).Subject)
+	node.requireAccepted(buildProposal(node.signBatchLink(head)))
 }
 
-func TestRejoinNeedsNoTwoChainsOfAForkInItsPoolAtOnce(t *testing.T) {
-	node := startRejoinedNode(t)
-	root := node.deliver(node.signOpeningLink(1, nil))
-	branches := []*evidence.Link{node.signBatchLink(root), node.signBatchLink(root)}
-	nonce, summary := node.restart(), summarizeTips(branches...)
-	summary.Fork = []*evidence.Ready{branches[0].Ready, branches[1].Ready}
-	node.answer(relayMember, nonce, wire.Summary{})
-	node.answer(otherMember, nonce, summary)
-	for _, branch := range branches {
-		node.requireRejoined(false)
-		for incarnation := range uint64(poolLength) {
-			node.sendBlock(0, node.signOpening(2+incarnation, root))
+// Each peer has locked another branch, and the faulty sender floods the node between their replies.
+func TestRejoinMergesAForkInEitherOrder(t *testing.T) {
+	for firstIndex := range 2 {
+		node := startRejoinedNode(t)
+		root := node.deliver(node.signOpeningLink(1, nil))
+		branches, peers := []*evidence.Link{node.signBatchLink(root), node.signBatchLink(root)}, []int{relayMember, otherMember}
+		nonce := node.restart()
+		for index, branch := range branches {
+			node.answer(peers[index], nonce, summarizeTips(branch))
 		}
-		node.replyWithChain(nonce, summary, branch)
+		node.requireRejoined(false)
+		for _, index := range []int{firstIndex, 1 - firstIndex} {
+			node.floodOpenings(root, floodLength)
+			summary, locks := summarizeTips(branches[index]), node.buildLocks(branches[index])
+			node.receive(peers[index], &wire.LockReply{Nonce: nonce, Sender: senderMember, Summary: summary, Chain: locks})
+			node.advanceTime(200 * time.Millisecond)
+			node.requireRejoined(index != firstIndex || index == 1)
+		}
+		node.requireHead(branches[1])
 	}
-	node.requireRejoined(true)
 }

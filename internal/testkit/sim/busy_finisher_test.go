@@ -30,7 +30,7 @@ func TestBusyHostsFinishTheLinksOfAllFaultySendersWithFewBlocks(t *testing.T) {
 	}
 	initialHeads := slices.Clone(honest[0].disk.heads)
 	for _, sender := range senders {
-		addConcealerOfDeliveredChain(sender).certifyOpening(listMembers(s.roster))
+		addConcealer(sender).certifyOpening(listMembers(s.roster))
 	}
 	lacksLink := func(h *host) bool {
 		return slices.ContainsFunc(senders, func(sender *host) bool { return h.disk.heads[sender.member] == initialHeads[sender.member] })

@@ -29,14 +29,14 @@ func newCertificateNode(t *testing.T, memberCount int) *certificateNode {
 	return node
 }
 
-// buildFullCertificate returns a new certificate of entry with every member's vote and the most entries.
-func (n *certificateNode) buildFullCertificate(relay int, entry evidence.Entry) *evidence.Certificate {
-	header := evidence.BlockHeader{Relay: relay, Expiry: evidence.Time(len(n.issued))}
+// buildFullCertificate returns the certificate of digest in round, with every member's vote and the most entries.
+func (n *certificateNode) buildFullCertificate(relay int, round evidence.Time, digest evidence.Digest) *evidence.Certificate {
+	header := evidence.BlockHeader{Relay: relay, Expiry: round.Add(n.ComputeVotingTime())}
 	header.Entries = make([]evidence.Digest, evidence.MaxBlockEntryCount)
 	for index := range header.Entries {
 		header.Entries[index] = evidence.Digest{byte(index >> 8), byte(index)}
 	}
-	header.Entries[0] = entry.GetHeader().Digest
+	header.Entries[0] = digest
 	votes := make([]evidence.Vote, n.GetMemberCount())
 	for voter := range votes {
 		votes[voter] = evidence.Vote{Voter: voter, Interval: n.readNow().Time, Rejected: n.rejected}
@@ -46,26 +46,32 @@ func (n *certificateNode) buildFullCertificate(relay int, entry evidence.Entry) 
 	return certificate
 }
 
-// floodCertificates fills sender's pool with links, and sends 5 further certificates for each subject.
+func (n *certificateNode) buildFullLock(link *evidence.Link) evidence.Delivery {
+	return evidence.Delivery{Link: link, Certificate: n.buildFullCertificate(link.Ready.Sender, link.Ready.Time, link.Ready.Digest)}
+}
+
+// floodCertificates sends rival locks of sender, and 5 further certificates for each in a round of its own.
 func (n *certificateNode) floodCertificates(sender int) {
-	for incarnation := range uint64(poolLength / 2) {
-		opening := n.SignOpening(sender, 1+incarnation, evidence.Head{})
-		link := n.SignLink(evidence.Head{}, opening, n.buildFullCertificate(n.ranking[0], opening))
-		n.receive(sender, &wire.Supply{Deliveries: []evidence.Delivery{{Link: link}}})
+	for incarnation := range uint64(floodLength / 2) {
+		link := n.signLink(nil, n.SignOpening(sender, 1+incarnation, evidence.Head{}))
+		n.receive(sender, &wire.Supply{Locks: []evidence.Delivery{n.buildFullLock(link)}})
 		for range 5 {
-			n.receive(sender, &wire.Certificate{Certificate: n.buildFullCertificate(sender, opening)})
+			n.receive(sender, &wire.Certificate{Certificate: n.buildFullCertificate(sender, n.startRound(), link.Ready.Digest)})
 		}
 	}
 }
 
-// signLongestChain returns windowLinkCount links of senderMember, each with a full certificate of its own.
-func (n *certificateNode) signLongestChain() (chain []evidence.Delivery, tip *evidence.Link) {
+// signLongestChain returns windowLinkCount locks of sender, each with a full certificate of its own.
+func (n *certificateNode) signLongestChain(sender int) (chain []evidence.Delivery, tip *evidence.Link) {
 	for incarnation := range uint64(windowLinkCount) {
-		opening := n.signOpening(1+incarnation, tip)
-		tip = n.SignLink(getHead(tip), opening, n.buildFullCertificate(senderMember, opening))
-		chain = append(chain, evidence.Delivery{Link: tip})
+		tip = n.signLink(tip, n.SignOpening(sender, 1+incarnation, getHead(tip)))
+		chain = append(chain, n.buildFullLock(tip))
 	}
 	return chain, tip
+}
+
+func (n *certificateNode) buildFullConfirmation(link *evidence.Link) *evidence.Certificate {
+	return n.buildFullCertificate(senderMember, n.startRound(), n.ComputeConfirmationDigest(link.Ready.Digest))
 }
 
 func (n *certificateNode) requireRetainedBytes(limit int) {
@@ -82,7 +88,7 @@ func (n *certificateNode) requireRetainedBytes(limit int) {
 	}
 }
 
-func TestPooledCertificatesShareOneLimit(t *testing.T) {
+func TestCachedCertificatesShareOneLimit(t *testing.T) {
 	node := newCertificateNode(t, 61)
 	node.startEngine()
 	for _, sender := range slices.Concat(node.ranking[:4], node.ranking[len(node.ranking)-1:]) {
@@ -91,61 +97,43 @@ func TestPooledCertificatesShareOneLimit(t *testing.T) {
 	node.requireRetainedBytes(32 << 20)
 }
 
-func TestObsoleteCandidatesReleaseTheirCertificates(t *testing.T) {
+func TestExcludedLinksReleaseTheirCertificates(t *testing.T) {
 	node := newCertificateNode(t, 61)
 	node.startEngine()
 	node.floodCertificates(senderMember)
 	node.floodCertificates(senderMember)
-	node.deliver(node.signOpeningLink(poolLength, nil))
+	node.deliver(node.signOpeningLink(floodLength, nil))
 	node.requireRetainedBytes(0)
 }
 
-func TestFloodEvictsNoCertificateOfTheRelay(t *testing.T) {
+func TestFloodEvictsNoBlockOfTheRelay(t *testing.T) {
 	node := newCertificateNode(t, 61)
 	node.rejoinEmptyGroup()
 	node.electRelay(relayMember)
-	opening := node.signOpening(1, nil)
-	node.requireAccepted(opening)
-	echo := node.buildFullCertificate(relayMember, opening)
-	link := node.SignLink(evidence.Head{}, opening, echo)
-	// Neither an earlier nor a later copy in a link lowers the certificate's priority.
-	node.supply(link)
-	node.receive(relayMember, &wire.Certificate{Certificate: echo})
-	node.supply(link)
+	link := node.signOpeningLink(1, nil)
+	block := node.sendBlock(relayMember, buildProposal(link))
+	// Neither a copy of the link in another block nor the flood lowers the priority of the block.
+	node.sendBlock(senderMember, buildProposal(link))
 	for _, sender := range node.ranking[1:4] {
 		node.floodCertificates(sender)
 	}
-	node.requireAccepted(link.Ready)
-}
-
-func TestEvictedCertificateCanBeSuppliedAgain(t *testing.T) {
-	node := newCertificateNode(t, 61)
-	node.rejoinEmptyGroup()
-	locked := node.lock(node.signOpeningLink(1, nil))
-	pooled := node.signOpeningLink(2, locked)
-	node.supply(pooled)
-	node.floodCertificates(node.ranking[1])
-	node.requireAccepted(locked.Ready)
-	node.requireRejected(pooled.Ready)
-	node.lock(pooled)
+	node.receive(relayMember, node.certifyBlock(block))
+	node.requireHead(link)
 }
 
 func TestLongestChainIsAssembledInAFullCache(t *testing.T) {
 	node := newCertificateNode(t, 1000)
 	nonce := node.restart()
 	node.floodCertificates(node.ranking[1])
-	chain, tip := node.signLongestChain()
+	chain, tip := node.signLongestChain(senderMember)
 	node.answer(otherMember, nonce, summarizeTips(tip))
 	node.receive(otherMember,
 		&wire.LockReply{Nonce: nonce, Sender: senderMember, Summary: summarizeTips(tip), Chain: chain})
 	node.requireTips(tip)
 
-	chain, tip = node.signLongestChain()
-	chain[len(chain)-1].Certificate = node.buildFullCertificate(senderMember, tip.Ready)
-	node.receive(otherMember, &wire.Supply{Purpose: wire.PurposeCatchUp, Deliveries: chain})
-	if head := node.disk.getCertifiedHead(senderMember); head != tip.GetHead() {
-		t.Fatalf("head is %+v, expected %+v", head, tip.GetHead())
-	}
+	chain, tip = node.signLongestChain(senderMember)
+	node.receive(otherMember, &wire.Supply{Purpose: wire.PurposeCatchUp, Locks: chain})
+	node.requireHead(tip)
 }
 
 func TestChainOfTheLargestCertificatesFitsTheSizeBoundAndIsDelivered(t *testing.T) {
@@ -155,9 +143,9 @@ func TestChainOfTheLargestCertificatesFitsTheSizeBoundAndIsDelivered(t *testing.
 		var vote evidence.Vote
 		vote.Reject(evidence.MaxBlockEntryCount - 1)
 		node.rejected = vote.Rejected
-		chain, tip := node.signLongestChain()
-		chain[len(chain)-1].Certificate = node.buildFullCertificate(senderMember, tip.Ready)
-		encoded := wire.Append(nil, &wire.Supply{Purpose: wire.PurposeCatchUp, Deliveries: chain})
+		chain, tip := node.signLongestChain(senderMember)
+		chain[len(chain)-1].Certificate = node.buildFullConfirmation(tip)
+		encoded := wire.Append(nil, &wire.Supply{Purpose: wire.PurposeCatchUp, Locks: chain})
 		// Half of the opening entries could be batches, with a window of payloads.
 		batchSize := len(evidence.AppendEntry(nil, node.signBatch(tip).StripPayload()))
 		extraSize := max(0, batchSize-len(evidence.AppendEntry(nil, tip.Subject)))
@@ -170,7 +158,7 @@ func TestChainOfTheLargestCertificatesFitsTheSizeBoundAndIsDelivered(t *testing.
 			t.Fatal(err)
 		}
 		node.receive(otherMember, decoded)
-		if height := node.disk.getCertifiedHead(senderMember).Height; height != tip.Ready.Height {
+		if height := node.disk.getLockedHead(senderMember).Height; height != tip.Ready.Height {
 			t.Errorf("%d members: height is %d, expected %d", memberCount, height, tip.Ready.Height)
 		}
 	}

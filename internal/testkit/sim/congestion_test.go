@@ -115,7 +115,7 @@ func TestBlockWithoutASyncHoldsNoBatchBack(t *testing.T) {
 	s.runFor(time.Second)
 	voter := s.hosts[(relay+1)%len(s.hosts)].process
 	now, stale := voter.readNow(), wire.Confirmation{Sender: relay, Ready: voter.engine.GetStreamStatus(relay).Head.Digest}
-	voter.engine.Step(now, relay, wire.NewBlock(s.roster, relay, now.Time.Earliest.Add(wire.ComputeVotingTime(s.roster)), nil, stale))
+	voter.engine.Step(now, relay, wire.NewBlock(s.roster, relay, now.Time.Earliest, wire.Items{Confirmations: []wire.Confirmation{stale}}))
 	if size := voter.engine.GetWindow().MinSize; size != 0 {
 		t.Errorf("MinSize is %d after a block that caused no sync, expected 0", size)
 	}

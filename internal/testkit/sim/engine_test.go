@@ -26,8 +26,6 @@ type testedNode struct {
 	unverified []*evidence.Certificate
 	entryCount byte
 	termCount  uint64
-	// maxLockBytes is broadcast.Config.MaxLockBytes.
-	maxLockBytes int64
 }
 
 // startNode returns a node that has waited, and the nonce of its rejoin query.
@@ -65,7 +63,7 @@ func (n *testedNode) startEngine() {
 		Roster: n.Roster, Self: testedMember, Signer: placeholderSigner{},
 		Seed: [32]byte{byte(n.elapsed / time.Second)},
 	}
-	config.MaxLockBytes, config.Lottery = n.maxLockBytes, placeholderLottery{self: testedMember, memberCount: n.GetMemberCount()}
+	config.Lottery = placeholderLottery{self: testedMember, memberCount: n.GetMemberCount()}
 	n.engine = broadcast.NewEngine(config, n.disk.heads, n.disk.collectLocks(), n.readNow())
 	for peer := relayMember; peer < n.GetMemberCount(); peer++ {
 		n.engine.SetReachable(n.readNow(), peer, true)
@@ -81,7 +79,7 @@ func (n *testedNode) advanceTime(duration time.Duration) {
 func (n *testedNode) flush() {
 	for n.engine.HasWrite() {
 		write := n.engine.TakeWrite(n.readNow(), true)
-		n.disk.applyWrite(&write)
+		n.disk.applyWrite(&write, epoch.Add(n.elapsed))
 		n.engine.ConfirmSync(n.readNow())
 	}
 	output := n.engine.TakeOutput()
@@ -193,10 +191,20 @@ func (n *testedNode) signBatch(parent *evidence.Link) *evidence.Batch {
 	return n.SignBatch(senderMember, parent.GetHead(), n.readNow().Time.Earliest, evidence.Content{Body: []byte{n.entryCount}})
 }
 
-// signLink appends subject to parent with a new echo certificate.
+// startRound lets the least time pass, and returns a round above all earlier ones.
+func (n *testedNode) startRound() evidence.Time {
+	n.elapsed++
+	return n.readNow().Time.Earliest
+}
+
+// signLink appends subject to parent in a new round.
 func (n *testedNode) signLink(parent *evidence.Link, subject evidence.Entry) *evidence.Link {
-	n.entryCount++
-	return n.SignLink(getHead(parent), subject, n.Certify(n.readNow().Time.Earliest+evidence.Time(n.entryCount), subject))
+	n.t.Helper()
+	link, err := n.BuildLink(getHead(parent), subject, n.startRound())
+	if err != nil {
+		n.t.Fatal(err)
+	}
+	return link
 }
 
 func (n *testedNode) signOpeningLink(incarnation uint64, parent *evidence.Link) *evidence.Link {
@@ -214,11 +222,18 @@ func getHead(link *evidence.Link) evidence.Head {
 	return link.GetHead()
 }
 
-// supply gives the node links, without asking for a vote.
-func (n *testedNode) supply(links ...*evidence.Link) {
+// buildLocks returns each of links with an echo certificate of its own round.
+func (n *testedNode) buildLocks(links ...*evidence.Link) (locks []evidence.Delivery) {
 	for _, link := range links {
-		n.receive(otherMember, &wire.Supply{Deliveries: []evidence.Delivery{{Link: link}}})
+		locks = append(locks, evidence.Delivery{Link: link, Certificate: n.Certify(link.Ready.Time, link.Ready)})
 	}
+	return locks
+}
+
+// lock gives the node link with an echo certificate, and returns link.
+func (n *testedNode) lock(link *evidence.Link) *evidence.Link {
+	n.receive(otherMember, &wire.Supply{Locks: n.buildLocks(link)})
+	return link
 }
 
 // deliver gives the node link with a confirmation certificate, and returns link.
@@ -228,33 +243,48 @@ func (n *testedNode) deliver(link *evidence.Link) *evidence.Link {
 	return link
 }
 
-func (n *testedNode) sendBlock(expiryOffset time.Duration, entry evidence.Entry) {
-	n.receive(relayMember, wire.NewBlock(n.Roster, relayMember, n.readNow().Time.Earliest.Add(expiryOffset), []evidence.Entry{entry}))
-}
-
-func (n *testedNode) requireVerdict(entry evidence.Entry, expected bool) {
-	n.t.Helper()
-	n.sendBlock(n.Limits.BlockLifetime/2, entry)
-	if isAccepted := takeMessage[*wire.Vote](n).Vote.Accepts(0); isAccepted != expected {
-		n.t.Fatalf("acceptance of %s is %t, expected %t", describeEntry(entry), isAccepted, expected)
+// sendBlock sends a block of proposer in the round of its fresh links, or else in a new one, and returns it.
+func (n *testedNode) sendBlock(proposer int, items wire.Items) *wire.Block {
+	round := n.startRound()
+	if len(items.Proposed) > 0 {
+		round = items.Proposed[0].Ready.Time
 	}
+	block := wire.NewBlock(n.Roster, proposer, round, items)
+	n.receive(proposer, block)
+	return block
 }
 
-func (n *testedNode) requireAccepted(entry evidence.Entry) {
-	n.t.Helper()
-	n.requireVerdict(entry, true)
-}
-func (n *testedNode) requireRejected(entry evidence.Entry) {
-	n.t.Helper()
-	n.requireVerdict(entry, false)
+// certifyBlock returns the certificate of block by the first quorum.
+func (n *testedNode) certifyBlock(block *wire.Block) *wire.Certificate {
+	return &wire.Certificate{Certificate: n.NewCertificate(block.Header, n.CertifyDigests(block.Round, block.Header.Entries...).Votes)}
 }
 
-// lock has the node accept the ready entry of link, and returns link.
-func (n *testedNode) lock(link *evidence.Link) *evidence.Link {
+// requireVerdict has senderMember propose one item.
+func (n *testedNode) requireVerdict(item wire.Items, expected bool) *wire.Block {
 	n.t.Helper()
-	n.supply(link)
-	n.requireAccepted(link.Ready)
-	return link
+	block := n.sendBlock(senderMember, item)
+	if isAccepted := takeMessage[*wire.Vote](n).Vote.Accepts(0); isAccepted != expected {
+		n.t.Fatalf("acceptance of %s is %t, expected %t", describeBlock(block), isAccepted, expected)
+	}
+	return block
+}
+
+func (n *testedNode) requireAccepted(item wire.Items) *wire.Block {
+	n.t.Helper()
+	return n.requireVerdict(item, true)
+}
+
+func (n *testedNode) requireRejected(item wire.Items) {
+	n.t.Helper()
+	n.requireVerdict(item, false)
+}
+
+// requireHead checks the end of the chain of senderMember on the disk.
+func (n *testedNode) requireHead(expected *evidence.Link) {
+	n.t.Helper()
+	if head := n.disk.getLockedHead(senderMember); head != getHead(expected) {
+		n.t.Fatalf("head is %+v, expected %+v", head, getHead(expected))
+	}
 }
 
 func (n *testedNode) requireTips(expected ...*evidence.Link) {
@@ -266,7 +296,7 @@ func (n *testedNode) requireTips(expected ...*evidence.Link) {
 
 func summarizeTips(links ...*evidence.Link) (summary wire.Summary) {
 	for _, link := range links {
-		summary.Tips = append(summary.Tips, wire.Tip{Height: link.Ready.Height, Digest: link.Ready.Digest})
+		summary.Tips = append(summary.Tips, wire.Tip{Height: link.Ready.Height, Digest: link.Ready.Digest, Round: link.Ready.Time})
 	}
 	return summary
 }

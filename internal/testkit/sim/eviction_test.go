@@ -13,15 +13,25 @@ func (n *testedNode) signLargeBatch(sender int, head evidence.Head, sequenceOffs
 	return n.SignBatch(sender, head, n.readNow().Time.Earliest, content)
 }
 
-func TestEchoLockOutlastsItsEvictedPayload(t *testing.T) {
+// floodOpenings has senderMember propose count rival opening entries after parent.
+func (n *testedNode) floodOpenings(parent *evidence.Link, count int) {
+	for incarnation := range uint64(count) {
+		n.sendBlock(senderMember, buildProposal(n.signOpeningLink(2+incarnation, parent)))
+	}
+}
+
+// A lock without its payload could never be finished, and would keep the member from ever being complete.
+func TestEchoOutlastsItsEvictedPayloadAndALateCertificateLocksNothing(t *testing.T) {
 	node := startRejoinedNode(t)
 	opening := node.deliver(node.signOpeningLink(1, nil))
-	link := node.signBatchLink(opening)
-	node.requireAccepted(link.Subject)
+	earlier, link := node.signBatchLink(opening), node.signBatchLink(opening)
+	block := node.requireAccepted(buildProposal(link))
 	for offset := range 2 + int(node.Limits.WindowBytes/evidence.MaxBodySize) {
-		node.sendBlock(0, node.signLargeBatch(senderMember, link.GetHead(), offset))
+		node.sendBlock(senderMember, buildProposal(node.signLink(link, node.signLargeBatch(senderMember, link.GetHead(), offset))))
 	}
-	node.requireRejected(link.Ready)
-	node.requireRejected(node.signBatch(opening))
-	node.lock(link)
+	node.receive(senderMember, node.certifyBlock(block))
+	node.requireHead(opening)
+	node.requireRejected(buildConfirmation(link, link.Ready.Time))
+	node.requireRejected(buildProposal(earlier))
+	node.requireAccepted(buildConfirmation(node.lock(link), link.Ready.Time))
 }

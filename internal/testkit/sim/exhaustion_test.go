@@ -4,22 +4,19 @@ import (
 	"testing"
 	"time"
 
-	"github.com/hillcrest-clearing/quorate/evidence"
 	"github.com/hillcrest-clearing/quorate/internal/wire"
 )
 
-// The limits of internal/broadcast that the tests in this file reach.
-const windowLinkCount, poolLength = 64, 160
+// windowLinkCount is the limit of a chain of locks, and floodLength exceeds what a voter keeps of one member's entries and blocks.
+const windowLinkCount, floodLength = 64, 160
 
-// A liar makes a part of the next link the oldest candidate of a full pool, just before the link is supplied.
+// A liar makes the next link the oldest of a full cache, just before it is supplied.
 func TestSuppliedLinkDoesNotEvictItsOwnSubject(t *testing.T) {
 	node := startRejoinedNode(t)
 	root := node.deliver(node.signOpeningLink(1, nil))
 	next := node.signBatchLink(root)
-	node.sendBlock(0, next.Subject)
-	for incarnation := range uint64(poolLength - 1) {
-		node.sendBlock(0, node.signOpening(2+incarnation, root))
-	}
+	node.sendBlock(senderMember, buildProposal(next))
+	node.floodOpenings(root, floodLength-1)
 	node.deliver(next)
 	if head := node.disk.heads[senderMember]; head != next.GetHead() {
 		t.Fatalf("head is %+v, expected %+v", head, next.GetHead())
@@ -32,25 +29,25 @@ func TestOpeningBeyondTheWindowLeavesTheChainCertifiable(t *testing.T) {
 	for incarnation := range uint64(windowLinkCount) {
 		tip = node.lock(node.signOpeningLink(1+incarnation, tip))
 	}
-	next := node.signOpening(windowLinkCount+1, tip)
+	next := buildProposal(node.signOpeningLink(windowLinkCount+1, tip))
 	node.requireRejected(next)
-	node.requireAccepted(tip.Ready)
+	node.requireAccepted(buildConfirmation(tip, tip.Ready.Time))
 	node.deliver(tip)
 	node.requireAccepted(next)
 }
 
-func TestRejoinMergesNoTipBehindAMissingOne(t *testing.T) {
+func TestRejoinEndsOnlyWithEveryTipOfAnAnswer(t *testing.T) {
 	node, nonce := startNode(t)
-	held := node.signOpeningLink(2, nil)
-	missing := node.signOpeningLink(1, nil)
-	node.supply(held)
+	held := node.lock(node.signOpeningLink(1, nil))
+	missing := node.signBatchLink(held)
 	node.answer(relayMember, nonce, wire.Summary{})
 	node.answer(otherMember, nonce, summarizeTips(missing, held))
-	node.requireTips()
-	node.supply(missing)
+	node.advanceTime(100 * time.Millisecond)
+	node.requireRejoined(false)
+	node.lock(missing)
 	node.advanceTime(100 * time.Millisecond)
 	node.requireRejoined(true)
-	node.requireTips(held)
+	node.requireTips(missing)
 }
 
 // A pass over the answers takes up to n² steps, and a liar causes a fetch with each false claim.
@@ -64,7 +61,7 @@ func TestEmptyReplyStartsNoPassOverTheAnswers(t *testing.T) {
 	node.receive(otherMember, claim)
 	node.advanceTime(100 * time.Millisecond)
 	takeMessage[*wire.Fetch](node)
-	node.receive(relayMember, &wire.Supply{Purpose: wire.PurposePush, Deliveries: []evidence.Delivery{{Link: link}}})
+	node.receive(relayMember, &wire.Supply{Purpose: wire.PurposePush, Locks: node.buildLocks(link)})
 	node.receive(otherMember, &wire.Supply{Purpose: wire.PurposeCatchUp})
 	node.requireRejoined(false)
 	node.advanceTime(100 * time.Millisecond)
@@ -74,9 +71,10 @@ func TestEmptyReplyStartsNoPassOverTheAnswers(t *testing.T) {
 // The node pauses its input by GetUnsyncedBytes, so a vote that adds no lock must count too.
 func TestVotesThatWaitForASyncCountAsUnsynced(t *testing.T) {
 	node := startRejoinedNode(t)
+	link := node.signOpeningLink(1, nil)
 	engine, now := node.engine, node.readNow()
-	expiry := now.Time.Earliest.Add(node.Limits.BlockLifetime / 2)
-	block := wire.NewBlock(node.Roster, relayMember, expiry, []evidence.Entry{node.signOpening(1, nil)})
+	block := wire.NewBlock(node.Roster, relayMember, now.Time.Earliest, buildConfirmation(link, link.Ready.Time))
+	block.Locks = node.buildLocks(link)
 	requireGrowth := func() {
 		t.Helper()
 		before := engine.GetUnsyncedBytes()

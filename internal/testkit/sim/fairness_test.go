@@ -20,8 +20,8 @@ func TestBulkSendersTakeTurnsInBlocks(t *testing.T) {
 		if !isBlock {
 			return
 		}
-		for _, entry := range block.Entries {
-			if batch, isBatch := entry.(*evidence.Batch); isBatch && !isSeen[batch.Digest] {
+		for _, link := range block.Proposed {
+			if batch := link.GetBatch(); batch != nil && !isSeen[batch.Digest] {
 				isSeen[batch.Digest], senders = true, append(senders, batch.Sender)
 			}
 		}

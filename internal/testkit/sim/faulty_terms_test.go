@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/hillcrest-clearing/quorate/evidence"
 	"github.com/hillcrest-clearing/quorate/internal/broadcast"
 	"github.com/hillcrest-clearing/quorate/internal/testkit/knownbug"
 	"github.com/hillcrest-clearing/quorate/internal/wire"
@@ -41,25 +40,9 @@ func TestSurvivorOfARestartJoinsTheGroupsTermDespiteALiar(t *testing.T) {
 	}
 }
 
-func addConcealerOfDeliveredChain(owner *host) *concealer {
-	attacker := addConcealer(owner)
-	attacker.links = slices.DeleteFunc(slices.Clone(attacker.disk.deliveries), func(link evidence.Delivery) bool {
-		return link.Ready.Sender != attacker.member
-	})
-	return attacker
-}
-
-// certifyOpening has an opening entry certified and not confirmed, and sends the certificate to receivers.
+// certifyOpening has an opening entry echoed and not confirmed, and sends the certificate to receivers.
 func (c *concealer) certifyOpening(receivers []int) {
-	members, opening := listMembers(c.roster), c.signOpening(c.getHead())
-	c.relayBlock(c.buildBlock(opening), members, func(echo *evidence.Certificate) {
-		link := c.signLink(opening, echo)
-		c.links = append(c.links, evidence.Delivery{Link: link})
-		c.relayBlock(c.buildBlock(link.Ready), members, func(certificate *evidence.Certificate) {
-			certified := []evidence.Delivery{{Link: link, Certificate: certificate}}
-			c.adversary.sendCrafted(c.host, &wire.Supply{Deliveries: certified}, receivers...)
-		})
-	})
+	c.echoOpening(listMembers(c.roster), func() { c.pushChain(receivers...) })
 }
 
 // The faulty sender is the relay, and stops relaying. The next relay is faulty too, and ignores the sender's certificate.
@@ -70,7 +53,7 @@ func TestDistantMembersStayLiveIfALinkIsHiddenAfterAChangeOfRelay(t *testing.T) 
 	s.runFor(2 * time.Second)
 	faulty, honest := s.listNextRelays(2)
 	corruptHosts(faulty, indexSet{}, behaviors{})
-	attacker, nextRelay := addConcealerOfDeliveredChain(faulty[0]), faulty[1]
+	attacker, nextRelay := addConcealer(faulty[0]), faulty[1]
 	for deadline := s.elapsed + time.Minute; s.getRelayHost() != nextRelay; s.publishRepeatedly(honest, 4, lagStep) {
 		if s.elapsed > deadline {
 			t.Fatalf("the relay is %s, expected %s", s.getRelayHost(), nextRelay)
@@ -103,7 +86,7 @@ func TestMembersOnSeparateContinentsStayLiveIfLinksAreHidden(t *testing.T) {
 	s.runFor(2 * time.Second)
 	faulty, honest := s.listNextRelays(2)
 	corruptHosts(faulty[1:], indexSet{}, behaviors{})
-	attacker := addConcealerOfDeliveredChain(faulty[1])
+	attacker := addConcealer(faulty[1])
 	s.dropsMessage = func(from *host, to int, message wire.Message) bool {
 		return to == faulty[0].member && from != attacker.host && message.GetKind() == wire.KindSupply
 	}

@@ -133,7 +133,7 @@ func (f *forwarderTrial) recordPendingAge() {
 	var age time.Duration
 	for _, sender := range f.senders {
 		if pending := sender.process.publisher.pending; len(pending) > 0 {
-			age = max(age, time.Duration(f.getTrueTime()-f.checker.entries[pending[0].Digest].signedAt))
+			age = max(age, time.Duration(f.getTrueTime()-f.checker.batches[pending[0].Digest].signedAt))
 		}
 	}
 	f.pendingAges = append(f.pendingAges, age)

@@ -15,24 +15,9 @@ type batchConcealer struct {
 	*concealer
 	// honest has the honest members, in the order in which they get the batches.
 	honest []*host
-	// batch awaits its echo certificate, or is nil.
-	batch *evidence.Batch
 }
 
-// openStream has an opening entry certified at all members.
-func (c *batchConcealer) openStream() {
-	members, opening := listMembers(c.roster), c.signOpening(c.getHead())
-	c.relayBlock(c.buildBlock(opening), members, func(echo *evidence.Certificate) {
-		link := c.signLink(opening, echo)
-		c.links = append(c.links, evidence.Delivery{Link: link})
-		c.relayBlock(c.buildBlock(link.Ready), members, func(certificate *evidence.Certificate) {
-			c.links[len(c.links)-1].Certificate = certificate
-			c.adversary.sendCrafted(c.host, &wire.Supply{Deliveries: c.links[len(c.links)-1:]}, members...)
-		})
-	})
-}
-
-// submitHiddenBatch gathers the echo certificate of a batch, and submits only its ready entry to relay.
+// submitHiddenBatch gathers the echo certificate of a batch, and leaves its confirmation to relay.
 func (c *batchConcealer) submitHiddenBatch(relay int) {
 	voters := []int{relay}
 	for _, h := range c.honest {
@@ -41,14 +26,9 @@ func (c *batchConcealer) submitHiddenBatch(relay int) {
 		}
 	}
 	voters = slices.AppendSeq(voters, c.adversary.faultyMembers.iterateDifference(&indexSet{}))
-	if c.batch == nil {
-		c.batch = c.signBatch(c.getHead(), c.getTrueTime(), []byte("hidden"))
-	}
-	c.relayBlock(c.buildBlock(c.batch), voters, func(echo *evidence.Certificate) {
-		link := c.signLink(c.batch, echo)
-		c.links, c.batch = append(c.links, evidence.Delivery{Link: link}), nil
-		c.adversary.sendCrafted(c.host, &wire.Supply{Deliveries: c.links[len(c.links)-1:]}, voters...)
-		c.adversary.sendCrafted(c.host, &wire.Submit{Entries: []evidence.Entry{link.Ready}}, relay)
+	c.echoSubject(c.signBatch(c.getHead(), c.getTrueTime(), []byte("hidden")), voters, func() {
+		c.adversary.sendCrafted(c.host, buildPush(c.roster, c.links[len(c.links)-1]), voters...)
+		c.adversary.sendCrafted(c.host, &wire.Submit{Locks: c.links[len(c.links)-1:]}, relay)
 	})
 }
 
@@ -63,13 +43,13 @@ func TestHiddenBatchesReplaceNoHonestRelay(t *testing.T) {
 			s := startSimulationWithLifetime(memberCount, referenceLifetime)
 			honest, faulty := s.listNextRelays(memberCount - s.roster.GetFaultBound())
 			corruptHosts(faulty, indexSet{}, behaviors{acceptsAll: true})
-			attacker, observer := &batchConcealer{concealer: addConcealerOfDeliveredChain(faulty[0]), honest: honest}, honest[len(honest)-1]
+			attacker, observer := &batchConcealer{concealer: addConcealer(faulty[0]), honest: honest}, honest[len(honest)-1]
 			// A faulty member's own claim can replace a relay, within the budgets of claims.
 			s.dropsMessage = func(from *host, _ int, message wire.Message) bool {
 				request, isRequest := message.(*wire.Term)
 				return isRequest && request.IsOmitted && !from.isHonest()
 			}
-			attacker.openStream()
+			attacker.certifyOpening(listMembers(s.roster))
 			s.runFor(time.Second)
 			var claimedTerm uint64
 			s.observeTraffic = func(from *host, message wire.Message) {
@@ -103,10 +83,7 @@ func TestRelayThatOmitsAVoterIsReplaced(t *testing.T) {
 		"all blocks": func(message wire.Message) bool { return message.GetKind() == wire.KindBlock },
 		"blocks with a batch": func(message wire.Message) bool {
 			block, isBlock := message.(*wire.Block)
-			return isBlock && slices.ContainsFunc(block.Entries, func(entry evidence.Entry) bool {
-				_, isBatch := entry.(*evidence.Batch)
-				return isBatch
-			})
+			return isBlock && slices.ContainsFunc(block.Proposed, func(link *evidence.Link) bool { return link.GetBatch() != nil })
 		},
 		"certificates": func(message wire.Message) bool { return findRelayedCertificate(message) != nil },
 	} {

@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/hillcrest-clearing/quorate/evidence"
 	"github.com/hillcrest-clearing/quorate/internal/broadcast"
 	"github.com/hillcrest-clearing/quorate/internal/wire"
 )
@@ -198,17 +197,14 @@ func TestInvalidVotesReachNoCertificate(t *testing.T) {
 	}
 }
 
-// The sender crashes whenever the voters have locked its opening link, and no such link gets a certificate.
+// The sender crashes whenever the voters have locked its opening link, and no such link is confirmed.
 func TestSenderRecoversFromAnyNumberOfUnfinishedOpenings(t *testing.T) {
 	const disruption = 3 * time.Minute
 	s := startHealthySimulation(4)
 	sender, witness := s.hosts[3], s.hosts[2]
 	s.dropsMessage = func(_ *host, _ int, message wire.Message) bool {
 		vote, isVote := message.(*wire.Vote)
-		return isVote && slices.ContainsFunc(s.checker.blocks[vote.BlockDigest].Entries, func(entry evidence.Entry) bool {
-			_, isReady := entry.(*evidence.Ready)
-			return isReady
-		})
+		return isVote && len(s.checker.blocks[vote.BlockDigest].Confirmations) > 0
 	}
 	countLocks := func() int { return witness.process.engine.GetStreamStatus(sender.member).LockCount }
 	for end := s.elapsed + disruption; s.elapsed < end; {
@@ -227,17 +223,13 @@ func TestSenderRecoversFromAnyNumberOfUnfinishedOpenings(t *testing.T) {
 	s.requireDelivery(t, []*host{sender}, 10*time.Second)
 }
 
-// Each faulty sender shows a ready certificate to a part of the group, and the relay confirms nothing.
+// Each faulty sender shows an echo certificate to a part of the group, and the relay confirms nothing.
 func TestHiddenLinksOfAllFaultySendersAreDelivered(t *testing.T) {
 	s := startSimulationWithLifetime(referenceMemberCount, referenceLifetime)
 	faulty, honest := s.listNextRelays(s.roster.GetFaultBound())
 	corruptHosts(faulty, indexSet{}, behaviors{})
 	for _, sender := range faulty {
-		attacker := addConcealer(sender)
-		attacker.links = slices.DeleteFunc(slices.Clone(sender.disk.deliveries), func(link evidence.Delivery) bool {
-			return link.Ready.Sender != sender.member
-		})
-		attacker.startAttack(concealment{holder: honest[0], hidesConfirmation: true, delay: time.Hour})
+		addConcealer(sender).startAttack(concealment{holder: honest[0], hidesConfirmation: true, delay: time.Hour})
 	}
 	s.requireNoViolation(t, func() {
 		for startedAt := s.elapsed; s.elapsed < startedAt+3*broadcast.ComputeMaxLag(s.roster); s.runFor(lagStep) {

@@ -2,15 +2,19 @@ package sim
 
 import (
 	"flag"
+	"math"
 	"testing"
 
 	"github.com/hillcrest-clearing/quorate/evidence"
+	"github.com/hillcrest-clearing/quorate/internal/broadcast"
+	"github.com/hillcrest-clearing/quorate/internal/broadcast/chain"
+	"github.com/hillcrest-clearing/quorate/internal/durable"
 	"github.com/hillcrest-clearing/quorate/internal/store"
 	"github.com/hillcrest-clearing/quorate/internal/testkit/testheap"
 	"github.com/hillcrest-clearing/quorate/internal/wire"
 )
 
-var lockMemberCount = flag.Int("lock-member-count", 61, "the group size of TestAbandonedLocksShareOneMemoryLimit")
+var lockMemberCount = flag.Int("lock-member-count", 61, "the group size of TestAbandonedLinksShareOneMemoryLimit")
 
 // storedNode is a certificateNode that commits to a real store, so that the heap holds only what a node retains.
 type storedNode struct {
@@ -33,14 +37,14 @@ func (n *storedNode) startFromDirectory(directory string) evidence.Digest {
 	state, err := opened.Recover()
 	n.requireNoError(err)
 	n.store, n.disk.heads = opened, state.Heads
-	n.disk.storeLocks(state.Locks)
+	n.disk.applyWrite(&broadcast.Write{Write: durable.Write{Locks: state.Locks}}, epoch)
 	nonce := n.restart()
 	n.disk = newDisk(n.Roster)
 	return nonce
 }
 
-func (n *storedNode) commitMessage(message wire.Message) {
-	n.engine.Step(n.readNow(), otherMember, message)
+func (n *storedNode) commitMessage(from int, message wire.Message) {
+	n.engine.Step(n.readNow(), from, message)
 	if n.engine.HasWrite() {
 		n.requireNoError(n.store.Commit([]store.Write{n.engine.TakeWrite(n.readNow(), n.store.NeedsSnapshot()).Write}))
 		n.engine.ConfirmSync(n.readNow())
@@ -48,37 +52,38 @@ func (n *storedNode) commitMessage(message wire.Message) {
 	n.engine.TakeOutput()
 }
 
-// signAbandonedChain delivers sender's first link. It returns the longest chain after it that leaves
-// room for an opening entry, with a window of payloads and a full certificate for each link.
-func (n *storedNode) signAbandonedChain(sender int) (chain []evidence.Delivery, tip *evidence.Link) {
+// signAbandonedChain delivers sender's first link. It returns the longest chain of fresh links
+// after it that leaves room for an opening entry, with a window of payloads.
+func (n *storedNode) signAbandonedChain(sender int) (links []*evidence.Link) {
 	const batchCount, bulletinOverhead = windowLinkCount / 2, 256
 	content := evidence.Content{Body: make([]byte, n.Limits.WindowBytes/batchCount-bulletinOverhead)}
+	head, round := evidence.Head{}, n.startRound()
 	for index := range windowLinkCount {
-		head := getHead(tip)
 		var subject evidence.Entry = n.SignOpening(sender, head.Incarnation+1, head)
 		if index >= 1 && index <= batchCount {
-			subject = n.SignBatch(sender, head, n.readNow().Time.Earliest, content)
+			subject = n.SignBatch(sender, head, round, content)
 		}
-		tip = n.SignLink(head, subject, n.buildFullCertificate(sender, subject))
-		chain = append(chain, evidence.Delivery{Link: tip})
+		link, err := n.BuildLink(head, subject, round)
+		n.requireNoError(err)
+		head, links = link.GetHead(), append(links, link)
 	}
-	chain[0].Certificate = n.buildFullCertificate(sender, chain[0].Ready)
-	n.commitMessage(&wire.Supply{Deliveries: chain[:1]})
-	return chain[1:], tip
+	n.commitMessage(sender, buildPush(n.Roster, evidence.Delivery{Link: links[0], Certificate: n.buildFullConfirmation(links[0])}))
+	return links[1:]
 }
 
-func TestAbandonedLocksShareOneMemoryLimit(t *testing.T) {
+// Each faulty sender has a window of links echoed and certifies none, or locks only a window of payloads.
+func TestAbandonedLinksShareOneMemoryLimit(t *testing.T) {
 	node, directory := &storedNode{certificateNode: newCertificateNode(t, *lockMemberCount)}, t.TempDir()
 	senders, initialSize := node.ranking[:node.GetFaultBound()], testheap.MeasureSize()
-	requireBoundedHeap := func(phase string) {
+	requireBoundedHeap := func(phase string, lockCount int) {
 		t.Helper()
-		// The limit allows 16 MiB each for the locks and the pool's certificates, 8 MiB for the log's buffer,
-		// and for each sender its pooled payloads and 128 KiB of signed entries.
+		// The limit allows 32 MiB for the caches, 8 MiB for the log's buffer,
+		// and for each sender its locked payloads and 128 KiB of signed entries.
 		size, limit := testheap.MeasureSize()-initialSize, int64(40<<20)
 		for _, sender := range senders {
 			status := node.engine.GetStreamStatus(sender)
-			if limit += status.PendingBytes + 128<<10; status.LockCount != windowLinkCount-1 {
-				t.Fatalf("%s: sender %d has %d locks, expected %d", phase, sender, status.LockCount, windowLinkCount-1)
+			if limit += status.PendingBytes + 128<<10; status.LockCount != lockCount {
+				t.Fatalf("%s: sender %d has %d locks, expected %d", phase, sender, status.LockCount, lockCount)
 			}
 		}
 		if t.Logf("%s: the node retains %d MiB", phase, size>>20); size > limit {
@@ -91,26 +96,29 @@ func TestAbandonedLocksShareOneMemoryLimit(t *testing.T) {
 		node.answer(peer, nonce, wire.Summary{})
 	}
 	for _, sender := range senders {
-		chain, tip := node.signAbandonedChain(sender)
-		entries := []evidence.Entry{tip.Ready, node.SignOpening(sender, tip.Ready.Incarnation+1, tip.GetHead())}
-		expiry := node.readNow().Time.Earliest.Add(node.Limits.BlockLifetime / 2)
-		node.commitMessage(&wire.Supply{Deliveries: chain})
-		node.commitMessage(wire.NewBlock(node.Roster, otherMember, expiry, entries))
+		links := node.signAbandonedChain(sender)
+		node.commitMessage(sender, wire.NewBlock(node.Roster, sender, links[0].Ready.Time, wire.Items{Proposed: links}))
 	}
-	requireBoundedHeap("after the votes")
+	if count := node.engine.GetCounters().Votes; count != uint64(len(senders)) {
+		t.Fatalf("vote count is %d, expected %d", count, len(senders))
+	}
+	requireBoundedHeap("after the votes", 0)
+
+	node.requireNoError(node.store.Close())
+	directory = t.TempDir()
+	nonce = node.startFromDirectory(directory)
+	unknownTip := wire.Summary{Tips: []wire.Tip{{Height: windowLinkCount, Digest: evidence.Digest{1}, Round: math.MaxInt64}}}
+	report := wire.BuildReport(node.GetMemberCount(), func(int) wire.Summary { return unknownTip })
+	node.commitMessage(otherMember, &wire.Answer{Nonce: nonce, Report: report})
+	for _, sender := range senders {
+		locks := chain.WrapLinks(node.signAbandonedChain(sender))
+		tip := locks[len(locks)-1].Link
+		locks[len(locks)-1] = node.buildFullLock(tip)
+		node.commitMessage(otherMember, &wire.LockReply{Nonce: nonce, Sender: sender, Summary: summarizeTips(tip), Chain: locks})
+	}
+	requireBoundedHeap("after a rejoin from an empty disk", windowLinkCount-1)
 
 	node.requireNoError(node.store.Close())
 	node.startFromDirectory(directory)
-	requireBoundedHeap("after a restart")
-
-	node.requireNoError(node.store.Close())
-	nonce = node.startFromDirectory(t.TempDir())
-	unknownTip := wire.Summary{Tips: []wire.Tip{{Height: windowLinkCount, Digest: evidence.Digest{1}}}}
-	report := wire.BuildReport(node.GetMemberCount(), func(int) wire.Summary { return unknownTip })
-	node.commitMessage(&wire.Answer{Nonce: nonce, Report: report})
-	for _, sender := range senders {
-		chain, tip := node.signAbandonedChain(sender)
-		node.commitMessage(&wire.LockReply{Nonce: nonce, Sender: sender, Summary: summarizeTips(tip), Chain: chain})
-	}
-	requireBoundedHeap("after a rejoin from an empty disk")
+	requireBoundedHeap("after a restart", windowLinkCount-1)
 }

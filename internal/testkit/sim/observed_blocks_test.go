@@ -9,12 +9,13 @@ import (
 	"github.com/hillcrest-clearing/quorate/internal/wire"
 )
 
-// A new relay repeats the ready entries of its predecessor's last two blocks. A faulty member makes
+// A new relay repeats the confirmations of its predecessor's last two blocks. A faulty member makes
 // itself the successor with a ticket for the next term, and sends two blocks of its own.
 func TestSuccessorsBlocksDoNotDisplaceTheStepsThatANewRelayRepeats(t *testing.T) {
 	node := startRejoinedNode(t)
 	node.electRelay(relayMember)
 	link := node.lock(node.signOpeningLink(1, nil))
+	node.receive(relayMember, node.certifyBlock(node.sendBlock(relayMember, buildConfirmation(link, link.Ready.Time))))
 
 	nextTerm := node.termCount<<48 + relayMember + 1
 	ticket := placeholderLottery{self: otherMember, memberCount: node.GetMemberCount()}.DrawTicket(nextTerm)
@@ -24,7 +25,7 @@ func TestSuccessorsBlocksDoNotDisplaceTheStepsThatANewRelayRepeats(t *testing.T)
 	}
 	for height := range byte(2) {
 		confirmation := wire.Confirmation{Sender: otherMember, Ready: evidence.Digest{1 + height}}
-		node.receive(otherMember, wire.NewBlock(node.Roster, otherMember, node.readNow().Time.Earliest.Add(time.Second), nil, confirmation))
+		node.sendBlock(otherMember, wire.Items{Confirmations: []wire.Confirmation{confirmation}})
 	}
 
 	node.termCount++
@@ -38,8 +39,8 @@ func TestSuccessorsBlocksDoNotDisplaceTheStepsThatANewRelayRepeats(t *testing.T)
 	}
 	if !slices.ContainsFunc(node.sent, func(message wire.Message) bool {
 		block, isBlock := message.(*wire.Block)
-		return isBlock && slices.Contains(block.Header.Entries, link.Ready.Digest)
+		return isBlock && slices.Contains(block.Header.Entries, node.ComputeConfirmationDigest(link.Ready.Digest))
 	}) {
-		t.Error("no block of the new relay has the ready entry of its predecessor's last block")
+		t.Error("no block of the new relay has the confirmation of its predecessor's last block")
 	}
 }

@@ -24,7 +24,7 @@ func measureOmittedLinks(t *testing.T, seed uint64, stallTime time.Duration) (be
 	s.runFor(5 * referenceLifetime)
 	honest, faulty := s.listNextRelays(memberCount - s.roster.GetFaultBound())
 	corruptHosts(faulty, indexSet{}, behaviors{})
-	attacker, relay, victim := addConcealerOfDeliveredChain(faulty[0]), honest[0], honest[1]
+	attacker, relay, victim := addConcealer(faulty[0]), honest[0], honest[1]
 	// The relay would forward the links to victim.
 	voters := slices.DeleteFunc(listMembers(s.roster), func(member int) bool { return member == victim.member || member == relay.member })
 	sendAfter := func(delay time.Duration, from int, message wire.Message) {
@@ -48,7 +48,8 @@ func measureOmittedLinks(t *testing.T, seed uint64, stallTime time.Duration) (be
 	}
 
 	falseHeads := &wire.Heads{Heights: slices.Repeat([]uint64{falseHeight}, memberCount), CertifiedCounts: make([]uint64, memberCount)}
-	supply := &wire.Supply{Purpose: wire.PurposeCatchUp, Deliveries: attacker.links[:1]}
+	supply := buildPush(s.roster, attacker.links[0])
+	supply.Purpose = wire.PurposeCatchUp
 	var faultyReplyAt time.Duration
 	s.dropsMessage = func(from *host, to int, message wire.Message) bool {
 		if from == victim && !s.hosts[to].isHonest() && message.GetKind() == wire.KindFetch {
@@ -72,7 +73,7 @@ func measureOmittedLinks(t *testing.T, seed uint64, stallTime time.Duration) (be
 		s.runFor(faultyReplyAt - deliveryTime - s.elapsed)
 		attacker.deliverOpening(voters)
 		s.runFor(deliveryTime * 3 / 4)
-		supply.Deliveries = attacker.links[len(attacker.links)-1:]
+		supply.Deliveries = buildPush(s.roster, attacker.links[len(attacker.links)-1]).Deliveries
 		s.runFor(linkInterval)
 	}
 

@@ -91,9 +91,8 @@ func (g *timedGroup) flushOutput(member int) {
 }
 
 // offerBlock reports whether member votes on block.
-func (g *timedGroup) offerBlock(member int, block *wire.Block, extraWidth time.Duration) bool {
+func (g *timedGroup) offerBlock(member int, block *wire.Block) bool {
 	now := g.readNow(member, g.elapsed)
-	now.Time.Latest = now.Time.Latest.Add(extraWidth)
 	g.engines[member].Step(now, timedRelay, block)
 	g.flushOutput(member)
 	return slices.Contains(g.voters, member)
@@ -129,10 +128,11 @@ func TestNoPeerVotesOnABlockAfterItsEarlyVoterHasRejoined(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			g := startTimedGroup(readNow)
 			g.runUntil(votedAt, isNever)
-			expiry := readNow(earlyVoter, votedAt).Time.Earliest.Add(g.Limits.BlockLifetime)
-			block := wire.NewBlock(g.Roster, timedRelay, expiry, []evidence.Entry{g.SignOpening(timedRelay, 1, evidence.Head{})})
-			// Only a voter with a wide interval accepts the latest expiry.
-			if !g.offerBlock(earlyVoter, block, g.Limits.BlockLifetime-wire.ComputeVotingTime(g.Roster)) {
+			// No voter signs a later round.
+			round := readNow(earlyVoter, votedAt).Time.Earliest
+			link, _ := g.BuildLink(evidence.Head{}, g.SignOpening(timedRelay, 1, evidence.Head{}), round)
+			block := wire.NewBlock(g.Roster, timedRelay, round, buildProposal(link))
+			if !g.offerBlock(earlyVoter, block) {
 				t.Fatal("the early voter refuses the block")
 			}
 			g.startEmptyEngine(earlyVoter)
@@ -140,7 +140,7 @@ func TestNoPeerVotesOnABlockAfterItsEarlyVoterHasRejoined(t *testing.T) {
 			if !g.runUntil(2*votedAt, isVotable) {
 				t.Fatal("the early voter does not rejoin")
 			}
-			if g.offerBlock(lateVoter, block, 0) {
+			if g.offerBlock(lateVoter, block) {
 				t.Fatalf("a peer votes on the block %s after the forgotten vote", g.elapsed-votedAt)
 			}
 		})

@@ -1,8 +1,8 @@
 package sim
 
 import (
-	"slices"
 	"testing"
+	"time"
 
 	"github.com/hillcrest-clearing/quorate/evidence"
 	"github.com/hillcrest-clearing/quorate/internal/wire"
@@ -18,44 +18,40 @@ func startRelay(t *testing.T) *testedNode {
 	return node
 }
 
-// submit hands the relay a submission, and returns the block that has its first entry, or nil.
+// submit hands the relay a submission, and returns the block that has an item of senderMember, or nil.
 func (n *testedNode) submit(submit *wire.Submit) *wire.Block {
 	n.sent = nil
 	n.receive(senderMember, submit)
 	// Earlier blocks without votes delay the next one by less than this.
 	n.advanceTime(n.Limits.BlockLifetime / 3)
-	return n.findBlock(submit.Entries[0])
-}
-
-// findBlock returns the first sent block that has entry, or nil.
-func (n *testedNode) findBlock(entry evidence.Entry) *wire.Block {
 	for _, sent := range n.sent {
-		if block, isBlock := sent.(*wire.Block); isBlock && slices.Contains(block.Entries, entry) {
+		if block, isBlock := sent.(*wire.Block); isBlock && block.GetSender(0) == senderMember {
 			return block
 		}
 	}
 	return nil
 }
 
-func TestAttachedLinkLetsRelayAndVoterAcceptAReadyEntry(t *testing.T) {
+func TestAttachedLockLetsRelayAndVoterAcceptItsChild(t *testing.T) {
 	relay, voter := startRelay(t), startRejoinedNode(t)
-	link := relay.signOpeningLink(1, nil)
-	submit := &wire.Submit{Entries: []evidence.Entry{link.Ready}}
+	voter.electRelay(relayMember)
+	parent := relay.signOpeningLink(1, nil)
+	submit := &wire.Submit{Entries: []evidence.Entry{relay.signBatch(parent)}}
 	if relay.submit(submit) != nil {
-		t.Fatal("the relay took a ready entry without its link")
+		t.Fatal("the relay took a batch without its predecessor")
 	}
-	submit.Links = []evidence.Delivery{{Link: link}}
+	submit.Locks = relay.buildLocks(parent)
 	relayed := relay.submit(submit)
-	if relayed == nil {
-		t.Fatal("the relay did not take a ready entry with its link")
+	if relayed == nil || len(relayed.Proposed) != 1 {
+		t.Fatal("the relay did not take a batch with its predecessor")
 	}
-	voter.requireRejected(link.Ready)
-	expiry := voter.readNow().Time.Earliest.Add(voter.Limits.BlockLifetime / 2)
-	block := wire.NewBlock(voter.Roster, relayMember, expiry, []evidence.Entry{link.Ready})
-	block.Links = relayed.Links
+	voter.elapsed = time.Duration(relayed.Round - epoch)
+	voter.requireRejected(buildConfirmation(parent, parent.Ready.Time))
+	block := wire.NewBlock(voter.Roster, relayMember, relayed.Round, relayed.Items)
+	block.Locks = relayed.Locks
 	voter.receive(relayMember, block)
-	if !takeMessage[*wire.Vote](voter).Vote.Accepts(0) {
-		t.Fatal("the voter rejected a ready entry with the relay's links")
+	if vote := takeMessage[*wire.Vote](voter).Vote; len(vote.Rejected) > 0 {
+		t.Fatalf("the voter rejected the items %08b of %s, expected none", vote.Rejected, describeBlock(block))
 	}
 }
 

@@ -23,10 +23,10 @@ func runStalledConfirmation(t *testing.T, stallTime time.Duration) (evidence.Del
 	}
 	s.requireDelivery(t, s.hosts[:1], 2*stallTime+time.Second)
 	last := s.hosts[0].disk.deliveries[len(s.hosts[0].disk.deliveries)-1]
-	return last, s.checker.histories[last.Ready.Sender].deliveredAt[last.Ready.Height-1]
+	return last, s.checker.deliveredAt[last.Ready.Sender][last.Ready.Height-1]
 }
 
-// checkRelease judges both runs: an honest member held the ready certificate by the release time. No proof can bound the delivery.
+// checkRelease judges both runs: a quorum held the link by the release time. No proof can bound the delivery.
 func TestStallAfterTheConfirmationLeavesTheProofUnchanged(t *testing.T) {
 	const stallTime = 19 * time.Second
 	prompt, promptAt := runStalledConfirmation(t, 0)

@@ -49,7 +49,10 @@ var scenarioCommands = map[string]func(s *scenario, arguments []string){
 		for _, argument := range arguments[1:] {
 			body, receivers, _ := strings.Cut(argument, "=")
 			batch := sender.signBatch(sender.disk.heads[sender.member], s.getTrueTime(), []byte(body))
-			block := wire.NewBlock(s.roster, sender.member, s.getTrueTime().Add(s.roster.Limits.BlockLifetime/2), []evidence.Entry{batch})
+			round := s.getTrueTime()
+			link, err := s.roster.BuildLink(sender.disk.heads[sender.member], batch, round)
+			s.script.Check(err)
+			block := wire.NewBlock(s.roster, sender.member, round, buildProposal(link))
 			for name := range strings.SplitSeq(receivers, "") {
 				s.adversary.sendCrafted(sender, block, s.findHost(name).member)
 			}
@@ -62,12 +65,12 @@ var scenarioCommands = map[string]func(s *scenario, arguments []string){
 		relay.liar = &liar{host: relay, victims: s.parseMembers(arguments[2])}
 		relay.liar.censors, relay.liar.omitsVictims = arguments[1] == "censor", arguments[1] == "omit"
 	},
-	// crash-when-locked MEMBER WITNESS: the member crashes as soon as the witness has a ready lock of its pending batch.
+	// crash-when-locked MEMBER WITNESS: the member crashes as soon as the witness has a lock of its pending batch.
 	"crash-when-locked": func(s *scenario, arguments []string) {
 		sender, witness := s.findHost(arguments[0]), s.findHost(arguments[1])
 		batch := sender.process.publisher.pending[0]
-		hasBatch := func(link *evidence.Link) bool { return link.Ready.Subject == batch.Digest }
-		for !slices.ContainsFunc(witness.disk.locks[sender.member].Links, hasBatch) {
+		hasBatch := func(link evidence.Delivery) bool { return link.Ready.Subject == batch.Digest }
+		for !slices.ContainsFunc(witness.disk.locks[sender.member], hasBatch) {
 			s.runFor(10 * time.Microsecond)
 		}
 		sender.crash()

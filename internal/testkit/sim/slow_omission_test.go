@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/hillcrest-clearing/quorate/evidence"
 	"github.com/hillcrest-clearing/quorate/internal/testkit/knownbug"
 	"github.com/hillcrest-clearing/quorate/internal/wire"
 )
@@ -25,24 +24,13 @@ func startSlowGroup(t *testing.T) (attacker *concealer, honest []*host) {
 		}
 	}
 	corruptHosts(faulty, indexSet{}, behaviors{})
-	return addConcealerOfDeliveredChain(faulty[0]), honest
+	return addConcealer(faulty[0]), honest
 }
 
-// deliverOpening has an opening entry certified and confirmed by voters, and sends nothing to the other members.
+// deliverOpening has an opening entry echoed and confirmed by voters, and sends nothing to the other members.
 func (c *concealer) deliverOpening(voters []int) {
-	opening := c.signOpening(c.getHead())
-	c.relayBlock(c.buildBlock(opening), voters, func(echo *evidence.Certificate) {
-		link := c.signLink(opening, echo)
-		c.links = append(c.links, evidence.Delivery{Link: link})
-		c.relayBlock(c.buildBlock(link.Ready), voters, func(certificate *evidence.Certificate) {
-			c.links[len(c.links)-1].Certificate = certificate
-			confirmation := wire.Confirmation{Sender: c.member, Ready: link.Ready.Digest}
-			block := wire.NewBlock(c.roster, c.member, c.computeExpiry(), nil, confirmation)
-			c.relayBlock(block, voters, func(confirming *evidence.Certificate) {
-				c.links[len(c.links)-1].Certificate = confirming
-				c.adversary.sendCrafted(c.host, &wire.Supply{Deliveries: c.links[len(c.links)-1:]}, voters...)
-			})
-		})
+	c.echoOpening(voters, func() {
+		c.confirmTip(voters, func() { c.adversary.sendCrafted(c.host, buildPush(c.roster, c.links[len(c.links)-1]), voters...) })
 	})
 }
 

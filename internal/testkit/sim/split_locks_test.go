@@ -1,34 +1,41 @@
 package sim
 
 import (
-	"errors"
+	"slices"
 	"testing"
+	"time"
 
 	"github.com/hillcrest-clearing/quorate/evidence"
-	"github.com/hillcrest-clearing/quorate/internal/testkit/knownbug"
-	"github.com/hillcrest-clearing/quorate/internal/wire"
 )
 
-// Two processes of one member signed a ready entry each, and two of the four voters locked either. One process remains, and opens again.
+// Two processes of one member have a link certified each, and half of the voters lock either. One process remains, and opens again.
 func TestSenderThatSplitTheLocksOpensAgain(t *testing.T) {
-	author := startRejoinedNode(t)
-	root := author.signOpeningLink(1, nil)
-	branches := []*evidence.Link{author.signBatchLink(root), author.signBatchLink(root)}
-	violation := errors.New("no opening entry of the sender gets a quorum of echoes, on either branch or below both")
-	for _, parent := range append(branches, root) {
-		opening, echoCount := author.signOpening(2, parent), 0
-		for index := range author.GetMemberCount() {
-			voter := startRejoinedNode(t)
-			voter.deliver(root)
-			voter.lock(branches[index%2])
-			voter.supply(branches[1-index%2])
-			if voter.sendBlock(voter.Limits.BlockLifetime/2, opening); takeMessage[*wire.Vote](voter).Vote.Accepts(0) {
-				echoCount++
-			}
+	s := startHealthySimulation(4)
+	sender, members := s.hosts[3], listMembers(s.roster)
+	sender.liar = &liar{host: sender}
+	s.adversary.faultyMembers.addIndex(sender.member)
+	attacker, branches := addConcealer(sender), []evidence.Delivery(nil)
+	s.requireNoViolation(t, func() {
+		for _, body := range []string{"first", "second"} {
+			attacker.followDeliveries()
+			attacker.echoSubject(sender.signBatch(attacker.getHead(), s.getTrueTime(), []byte(body)), members, func() {
+				branches, attacker.links = append(branches, attacker.links[len(attacker.links)-1]), slices.Clip(attacker.links[:len(attacker.links)-1])
+			})
+			s.runFor(10 * time.Millisecond)
 		}
-		if echoCount >= author.GetQuorumSize() {
-			violation = nil
+		if len(branches) != 2 {
+			t.Fatalf("%d branches have a certificate, expected 2", len(branches))
 		}
-	}
-	knownbug.ExpectFailure(t, "K19", violation)
+		for index, voter := range s.hosts {
+			voter.process.receiveMessage((index+1)%len(s.hosts), buildPush(s.roster, branches[index%2]))
+		}
+		s.runFor(s.maxSyncTime)
+		sender.crash()
+		sender.liar = nil
+		sender.start()
+		if !s.runUntil(10*time.Second, func() bool { return sender.process.engine.GetWindow().Incarnation != 0 }) {
+			t.Fatal("the sender cannot publish 10s after its restart")
+		}
+		s.requireDelivery(t, []*host{sender}, time.Second)
+	})
 }

@@ -56,6 +56,6 @@ func TestHiddenCertificatesSurviveWipesThatMoveBetweenMembers(t *testing.T) {
 	runConcealment(t, concealment{}, 0, 1, 2, 3, 4, 5)
 }
 
-func TestWithheldReadyCertificateGivesNoEarlyReleaseTime(t *testing.T) {
+func TestWithheldEchoCertificateGivesNoEarlyReleaseTime(t *testing.T) {
 	runConcealment(t, concealment{delay: 2 * time.Second}, 0, 1)
 }

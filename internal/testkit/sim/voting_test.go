@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -13,7 +14,7 @@ func TestRejoinWaitsOneBlockLifetime(t *testing.T) {
 	node.startEngine()
 	node.advanceTime(node.Limits.BlockLifetime)
 	node.receive(otherMember, node.buildQuery())
-	node.sendBlock(node.Limits.BlockLifetime/2, node.signOpening(1, nil))
+	node.sendBlock(senderMember, buildProposal(node.signOpeningLink(1, nil)))
 	for _, message := range node.sent {
 		if kind := message.GetKind(); kind == wire.KindQuery || kind == wire.KindAnswer || kind == wire.KindVote {
 			t.Errorf("the node sends %s during its wait", describeMessage(message))
@@ -21,39 +22,44 @@ func TestRejoinWaitsOneBlockLifetime(t *testing.T) {
 	}
 }
 
-// A member that is neither the sender nor the group's relay cannot displace the echo certificate that a ready entry names.
+// A member that is neither the sender nor the group's relay cannot displace a block, or the round that a confirmation names.
 func TestOtherCertificatesDoNotDisplaceTheNamedOne(t *testing.T) {
 	node := startRejoinedNode(t)
-	root := node.deliver(node.signOpeningLink(1, nil))
-	batch := node.signBatch(root)
-	node.requireAccepted(batch)
-	certify := func(relay, from int) *evidence.Certificate {
-		certificate := node.signLink(root, batch).Echo
-		certificate.Relay = relay
-		certificate = node.NewCertificate(certificate.BlockHeader, certificate.Votes)
-		node.receive(from, &wire.Certificate{Certificate: certificate})
-		return certificate
-	}
-	named := certify(senderMember, senderMember)
-	for range 4 {
-		for _, liar := range []int{relayMember, otherMember} {
-			certify(senderMember, liar)
-			certify(liar, liar)
+	link := node.signBatchLink(node.deliver(node.signOpeningLink(1, nil)))
+	named := node.certifyBlock(node.requireAccepted(buildProposal(link)))
+	sendOthers := func() {
+		for range 4 {
+			for _, liar := range []int{relayMember, otherMember} {
+				for _, relay := range []int{senderMember, liar} {
+					node.receive(liar, node.certifyBlock(wire.NewBlock(node.Roster, relay, node.startRound(), buildRepetition(link))))
+				}
+			}
 		}
 	}
-	node.requireAccepted(node.SignLink(root.GetHead(), batch, named).Ready)
+	sendOthers()
+	node.receive(senderMember, named)
+	sendOthers()
+	node.requireAccepted(buildConfirmation(link, link.Ready.Time))
 }
 
 // With f members silent the sender needs its own vote, and no peer knows why that one refuses.
-func TestSenderReopensAboveItsOwnPromise(t *testing.T) {
+func TestSenderReopensAboveItsOwnLock(t *testing.T) {
 	node := startRejoinedNode(t)
 	node.advanceTime(time.Second)
-	node.requireAccepted(node.SignOpening(testedMember, 5, evidence.Head{}))
+	locked := node.lock(node.signLink(nil, node.SignOpening(testedMember, 5, evidence.Head{})))
+	node.sent = nil
 	for range 100 {
 		node.advanceTime(100 * time.Millisecond)
 	}
-	if count := node.engine.GetCounters().Openings; count != 2 {
-		t.Fatalf("opening count is %d, expected 2", count)
+	if !slices.ContainsFunc(node.sent, func(message wire.Message) bool {
+		block, isBlock := message.(*wire.Block)
+		return isBlock && slices.Contains(block.Header.Entries, node.ComputeConfirmationDigest(locked.Ready.Digest))
+	}) {
+		t.Fatal("no block of the sender confirms its lock")
+	}
+	node.deliver(locked)
+	if node.runTicks(time.Second); node.engine.GetCounters().Openings != 2 {
+		t.Fatalf("opening count is %d, expected 2", node.engine.GetCounters().Openings)
 	}
 }
 
@@ -88,12 +94,9 @@ func TestPauseDuringAMeasurementDoesNotPostponeCatchUp(t *testing.T) {
 		},
 		"verification": func(node *testedNode) { node.engine.RecordVerifyTime(pause, time.Millisecond) },
 		"cycle": func(node *testedNode) {
-			opening := node.signOpening(1, nil)
-			node.requireAccepted(opening)
+			block := node.sendBlock(relayMember, buildProposal(node.signOpeningLink(1, nil)))
 			node.elapsed += pause
-			certificate := node.Certify(epoch, opening)
-			certificate.Relay = relayMember
-			node.receive(relayMember, &wire.Certificate{Certificate: certificate})
+			node.receive(relayMember, node.certifyBlock(block))
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -101,7 +104,7 @@ func TestPauseDuringAMeasurementDoesNotPostponeCatchUp(t *testing.T) {
 			node.electRelay(relayMember)
 			node.advanceTime(time.Second)
 			pauseNode(node)
-			node.receive(otherMember, &wire.Heads{Heights: []uint64{0, 1, 0, 0}})
+			node.receive(otherMember, &wire.Heads{Heights: []uint64{0, 2, 0, 0}})
 			node.runTicks(node.Limits.BlockLifetime)
 			takeMessage[*wire.Fetch](node)
 		})
