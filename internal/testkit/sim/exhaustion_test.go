@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/hillcrest-clearing/quorate/evidence"
 	"github.com/hillcrest-clearing/quorate/internal/wire"
 )
 

@@ -104,7 +104,7 @@ func TestPauseDuringAMeasurementDoesNotPostponeCatchUp(t *testing.T) {
 			node.electRelay(relayMember)
 			node.advanceTime(time.Second)
 			pauseNode(node)
-			node.receive(otherMember, &wire.Heads{Heights: []uint64{0, 2, 0, 0}})
+			node.receive(otherMember, &wire.Heads{Heights: []uint64{0, 1, 0, 0}})
 			node.runTicks(node.Limits.BlockLifetime)
 			takeMessage[*wire.Fetch](node)
 		})
