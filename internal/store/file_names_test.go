@@ -69,7 +69,7 @@ func TestBackupOfNewFilesHasEachDeliveryOrder(t *testing.T) {
 		t.Run(fmt.Sprintf("emptied archive directory %t", isArchiveEmptied), func(t *testing.T) {
 			t.Parallel()
 			load, fs, backup := newWorkload(1), vfs.NewMem(), archiveBackup{}
-			load.commitRandom(t, openRetainingStore(t, vfs.NewMem(), testRetention), 8)
+			load.commitWithoutSnapshots(t, openRetainingStore(t, vfs.NewMem(), testRetention), 8)
 			requireNoError(t, openRetainingStore(t, fs, testRetention).Close())
 			replaceDirectory := func(source, target string) {
 				requireNoError(t, fs.RemoveAll(target))
