@@ -81,10 +81,14 @@ func TestVerifyRejectsEveryAlteration(t *testing.T) {
 	requireNoError(t, json.Unmarshal(readFile(t, proofPath), &proof))
 	checkExitCode("a reordered proof", []byte(encodeJSON(proof)), 0)
 	visitAlterations("", proof, func(pointer string, altered any) {
-		checkExitCode(pointer, []byte(encodeJSON(altered)), 1)
+		if pointer != "/format_version" {
+			checkExitCode(pointer, []byte(encodeJSON(altered)), 1)
+		}
 	})
-	proof["format_version"] = 99
-	checkExitCode("an unknown format version", []byte(encodeJSON(proof)), 2)
+	for version, expected := range map[int]int{1: 1, 2: 1, 4: 2, 99: 2} { // An unknown version is unreadable input.
+		proof["format_version"] = version
+		checkExitCode(fmt.Sprint("format version ", version), []byte(encodeJSON(proof)), expected)
+	}
 
 	const magicSize = 9 // an export without its magic and version is unreadable input
 	export := readFile(t, exportPath)

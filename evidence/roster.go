@@ -77,8 +77,9 @@ func (l Limits) validateRanges() error {
 			return fmt.Errorf("%s is %s, expected %s to %s", limit.name, limit.value, limit.low, limit.high)
 		}
 	}
-	if l.StampWindow < 0 || l.StampWindow > l.MaxStampWidth/2 {
-		return fmt.Errorf("stamp_window is %s, expected at most half of max_stamp_width, which is %s", l.StampWindow, l.MaxStampWidth)
+	// A block arrives at the end of its stamp, and must not have expired by then.
+	if maxWindow := min(l.MaxStampWidth, l.BlockLifetime) / 2; l.StampWindow < 0 || l.StampWindow > maxWindow {
+		return fmt.Errorf("stamp_window is %s, expected at most half of max_stamp_width and of block_lifetime: %s", l.StampWindow, maxWindow)
 	}
 	if l.WindowBytes < MaxPayloadSize || l.WindowBytes > MaxWindowBytes {
 		return fmt.Errorf("window_bytes is %d, expected %d to %d", l.WindowBytes, MaxPayloadSize, MaxWindowBytes)

@@ -105,7 +105,7 @@ func TestVerifiersAgreeOnAlteredRosters(t *testing.T) {
 		rosters = append(rosters, []byte(strings.Replace(first, "{", "{"+member+",", 1)))
 	}
 	rosters = append(rosters, []byte(strings.Replace(first, `"node-1"`, `"node-0"`, 1)))
-	for _, window := range []string{"0", "1", "15000000000", "15000000001", `"1"`, "null"} {
+	for _, window := range []string{"0", "1", "1000000000", "1000000001", `"1"`, "null"} {
 		rosters = append(rosters, []byte(strings.Replace(first, `"window_bytes"`, `"stamp_window_ns": `+window+`, "window_bytes"`, 1)),
 			bytes.Replace(readVectorFile(twoPhaseVectorDirectory, "roster.json"), []byte("8000000"), []byte(window), 1))
 	}

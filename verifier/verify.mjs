@@ -357,7 +357,7 @@ class Roster {
     /** @type {number} 0 in a three-phase epoch */
     this.stampWindow = file.limits.stamp_window_ns ?? 0;
     this.isTwoPhase = file.limits.stamp_window_ns !== undefined;
-    check(this.isTwoPhase ? this.stampWindow > 0 && 2 * this.stampWindow <= this.maxStampWidth : !predecessor?.isTwoPhase, "stamp_window_ns is 0, above half of max_stamp_width_ns, or only in the predecessor");
+    check(this.isTwoPhase ? this.stampWindow > 0 && 2 * this.stampWindow <= Math.min(this.maxStampWidth, file.limits.block_lifetime_ns) : !predecessor?.isTwoPhase, "stamp_window_ns is 0, above half of max_stamp_width_ns or block_lifetime_ns, or only in the predecessor");
     this.faultBound = Math.floor((members.length - 1) / 3);
     this.quorumSize = Math.floor((members.length + this.faultBound) / 2) + 1;
     /** @type {number} */

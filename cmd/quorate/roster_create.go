@@ -62,7 +62,7 @@ func addNewRosterFlags(command *cobra.Command, outputPath *string, limits *evide
 	flags := command.Flags()
 	flags.StringVar(outputPath, "output", "", "roster `file` to create")
 	flags.DurationVar(&limits.MaxStampWidth, "max-stamp-width", 0, "largest width of a bulletin's interval")
-	flags.DurationVar(&limits.StampWindow, "stamp-window", 0, "least width of a bulletin's interval, within which f+1 members must receive its block")
+	flags.DurationVar(&limits.StampWindow, "stamp-window", 0, "least width of a bulletin's interval")
 	flags.DurationVar(&limits.MaxReadingWidth, "max-reading-width", 0, "largest width of a clock reading that counts in a round")
 	flags.DurationVar(&limits.BlockLifetime, "block-lifetime", 0, "how long a block can gather votes, and how long a starting node waits")
 	flags.Int64Var(&limits.WindowBytes, "window-bytes", 0, "most undelivered payload `bytes` of one sender")
