@@ -64,7 +64,8 @@ func runWithInterruptions(t *testing.T, test func(t *testing.T, name string, int
 					startNodes(t, sender)
 				}
 				if name != "pause" {
-					checkProblem(t, sender.sendRequest("/v1/outcome?id=other", ""), http.StatusServiceUnavailable, "no_quorum", "catching_up")
+					result := sender.sendRequest("/v1/outcome?id=other", "")
+					checkProblem(t, result, http.StatusServiceUnavailable, "no_quorum", "catching_up")
 				}
 			})
 		})

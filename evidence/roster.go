@@ -79,7 +79,7 @@ func (l Limits) validateRanges() error {
 	}
 	// A block arrives at the end of its stamp, and must not have expired by then.
 	if maxWindow := min(l.MaxStampWidth, l.BlockLifetime) / 2; l.StampWindow < 0 || l.StampWindow > maxWindow {
-		return fmt.Errorf("stamp_window is %s, expected at most half of max_stamp_width and of block_lifetime: %s", l.StampWindow, maxWindow)
+		return fmt.Errorf("stamp_window is %s, expected at most half of max_stamp_width and block_lifetime: %s", l.StampWindow, maxWindow)
 	}
 	if l.WindowBytes < MaxPayloadSize || l.WindowBytes > MaxWindowBytes {
 		return fmt.Errorf("window_bytes is %d, expected %d to %d", l.WindowBytes, MaxPayloadSize, MaxWindowBytes)

@@ -91,7 +91,8 @@ current members. A member that it removes has no part in it. A limit that is not
 				return newUsageError(err)
 			}
 			// The roster of an earlier release has no stamp window.
-			change.Limits = fillLimits(fillLimits(change.Limits, current.Roster.Limits), evidence.ComputeDefaultLimits(current.Roster.GetMemberCount()))
+			currentLimits := fillLimits(current.Roster.Limits, evidence.ComputeDefaultLimits(current.Roster.GetMemberCount()))
+			change.Limits = fillLimits(change.Limits, currentLimits)
 			successor, err := ceremony.CreateSuccessor(current, change)
 			if err != nil {
 				return newUsageError(err)

@@ -18,7 +18,7 @@ type witnessSlot struct {
 	lockedBy   evidence.Time
 }
 
-// coversLocks reports whether the slot's request, whose Earliest has passed, has each link that a quorum with this member had confirmed by then.
+// coversLocks reports whether the slot's request, whose Earliest has passed, covers this member's locks of that time.
 func (s *witnessSlot) coversLocks(view *View) bool {
 	if s.lockedBy != s.request.Earliest {
 		s.minHeights, s.lockedBy = nil, s.request.Earliest

@@ -101,7 +101,8 @@ func TestUnsentBulletinIsDroppedWithoutAQuorum(t *testing.T) {
 	sender, notAfter := c.hosts[3], c.getTimeAfter(2*time.Second)
 	c.setDroppedKind(wire.KindVote)
 	// The window has no room for the last bulletin.
-	contents := slices.Repeat([]evidence.Content{{Body: make([]byte, evidence.MaxBodySize)}}, int(c.Limits.WindowBytes/evidence.MaxBodySize)+1)
+	bulletinCount := int(c.Limits.WindowBytes/evidence.MaxBodySize) + 1
+	contents := slices.Repeat([]evidence.Content{{Body: make([]byte, evidence.MaxBodySize)}}, bulletinCount)
 	answers, notAfters := make(chan publishAnswer, 2), []evidence.Time{publish.NoDeadline, notAfter}
 	for index, request := range [][]evidence.Content{contents, buildContents("")} {
 		queuedBytes := sender.publisher.GetStats().QueuedBytes

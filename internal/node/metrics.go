@@ -18,7 +18,7 @@ func newCounterMetric(name, help string, getValue func(broadcast.Counters) uint6
 var counterMetrics = []counterMetric{
 	newCounterMetric("relayed_blocks", "Blocks that this node sent as a relay.",
 		func(c broadcast.Counters) uint64 { return c.RelayedBlocks }),
-	newCounterMetric("missed_stamps", "Relayed blocks that too few members held within stamp_window, and whose bulletins were stamped again.",
+	newCounterMetric("missed_stamps", "Relayed blocks that too few members held by the end of their stamp.",
 		func(c broadcast.Counters) uint64 { return c.MissedStamps }),
 	newCounterMetric("votes", "Blocks that this node voted on.",
 		func(c broadcast.Counters) uint64 { return c.Votes }),

@@ -44,7 +44,7 @@ func TestStoredLockOfAStoppedSenderIsDelivered(t *testing.T) {
 		c.waitUntil("a checkpoint", func() bool {
 			checkpoint, err := host.CollectCheckpoint(t.Context())
 			if expected := locks[0].Ready.Digest; err == nil && checkpoint.Digests[sender] != expected {
-				t.Errorf("member %d has a checkpoint with the head %+v, expected digest %s", host.self, checkpoint.GetHead(sender), expected)
+				t.Errorf("member %d has a checkpoint with the head %s, expected %s", host.self, checkpoint.Digests[sender], expected)
 			}
 			return err == nil
 		})
