@@ -51,6 +51,7 @@ func newNodeCommand() *cobra.Command {
 				send, handle = wrapper.WrapNetwork(settings, send, handle)
 				return byzantine.RecordLeader(command.Context(), leaderPath, settings.Self, send), handle
 			}
+			environment.HandleOpen = wrapper.SetService
 			if hasHostFaults {
 				environment.Counter, environment.FS = injector.Counter, injector.FS
 			}

@@ -64,6 +64,9 @@ func Open(settings *config.Node, environment Environment) (*Service, error) {
 	node.publisher.EndPause()
 	s.node.Store(node)
 	s.publishing.SetCurrent(node.publisher)
+	if environment.HandleOpen != nil {
+		environment.HandleOpen(s)
+	}
 	return s, nil
 }
 

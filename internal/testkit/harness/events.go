@@ -193,6 +193,6 @@ func (r *runner) setImpaired(member int, isImpaired bool) {
 	r.isImpaired[member] = isImpaired
 	r.recordChange(member, history.Impaired, isImpaired, r.clock.GetNow().Start)
 	if r.remoteClock == nil {
-		r.senders.SetAvailable(0, func(member int) bool { return !r.isImpaired[member] && !r.members[member].hasForked.Load() })
+		r.senders.SetAvailable(0, func(member int) bool { return !r.isImpaired[member] })
 	}
 }

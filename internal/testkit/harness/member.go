@@ -66,12 +66,6 @@ type member struct {
 	isPaused atomic.Bool
 	// isByzantine is true while the member has a behavior, and from the start of a twin on.
 	isByzantine atomic.Bool
-	// hasForked is true once a behavior has signed two ready entries of one height. The voters' locks can
-	// then stay split, so the member gets no more load and need not publish again. All its other duties remain.
-	// A change of the roster clears it.
-	hasForked atomic.Bool
-	// forkCount is the number of forks in the log at the last repair.
-	forkCount int
 	// wasStopped is true once a process of the member has ended.
 	wasStopped bool
 	// lacksHistory is true from a wipe or a restore until the node has every record again. recoveryTask owns it while it runs.
@@ -236,10 +230,6 @@ func (m *member) waitForStartup(ctx context.Context) error {
 	return nil
 }
 
-func (m *member) isReady(ctx context.Context) bool {
-	return m.observer.IsReady(ctx) || m.hasForked.Load() && m.observer.IsReadyExceptAsSender(ctx)
-}
-
 // checkBehavior fails if a Byzantine node has exited by itself, since the run would then test an absent member.
 func (m *member) checkBehavior() error {
 	if running := m.process.Load(); m.behavior != "" && running != nil && running.HasExited() {
@@ -294,7 +284,7 @@ func (m *member) runClients(ctx context.Context) {
 func (m *member) finishPublishing(ctx context.Context) bool {
 	return wait.ForCondition(ctx, m.runner.getPollInterval(), func() bool {
 		return !m.runner.checkImpaired(m.index) && m.observer.ProbeTime(ctx, false).IsSuccess()
-	}) && (m.hasForked.Load() || m.observer.FinishPublishing(ctx))
+	}) && m.observer.FinishPublishing(ctx)
 }
 
 // finishStreaming reports whether the member streams every confirmed record before ctx
@@ -302,7 +292,7 @@ func (m *member) finishPublishing(ctx context.Context) bool {
 func (m *member) finishStreaming(ctx context.Context) bool {
 	heads := m.runner.session.GetHeads()
 	for sender, peer := range m.runner.members {
-		if m.runner.isJudged(sender) && (peer == nil || !peer.hasFailedToPublish && !peer.hasForked.Load()) {
+		if m.runner.isJudged(sender) && (peer == nil || !peer.hasFailedToPublish) {
 			sequence, found := m.observer.WaitForFinalBulletin(ctx, sender)
 			if heads[sender] = max(heads[sender], sequence); !found {
 				return false

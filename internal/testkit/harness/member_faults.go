@@ -1,7 +1,6 @@
 package harness
 
 import (
-	"bytes"
 	"context"
 	"os"
 	"slices"
@@ -9,7 +8,6 @@ import (
 	"time"
 
 	"github.com/hillcrest-clearing/quorate/internal/localcluster"
-	"github.com/hillcrest-clearing/quorate/internal/testkit/harness/byzantine"
 	"github.com/hillcrest-clearing/quorate/internal/testkit/harness/datadir"
 	"github.com/hillcrest-clearing/quorate/internal/testkit/harness/faultnode"
 	"github.com/hillcrest-clearing/quorate/internal/testkit/harness/history"
@@ -158,26 +156,12 @@ func (m *member) updateBehavior() error {
 			return err
 		}
 		m.killProcess()
-		if err := m.recordForks(); err != nil {
-			return err
-		}
 		m.isByzantine.Store(false)
 		m.setCondition(history.Byzantine, false)
 		m.tasks[subscriptionTask] = m.observer.StartSubscription(m.lifetime)
 	}
 	m.behavior = m.getRole().Behavior
 	return nil
-}
-
-// recordForks sets hasForked if the behavior that has just ended has forked the member's chain.
-func (m *member) recordForks() error {
-	text, err := os.ReadFile(localcluster.GetLogPath(m.runner.Directory, m.index))
-	forkCount := bytes.Count(text, []byte(byzantine.ForkLogMessage))
-	if forkCount > m.forkCount {
-		m.hasForked.Store(true)
-	}
-	m.forkCount = forkCount
-	return err
 }
 
 func (m *member) getRole() scenario.Role {
@@ -245,7 +229,7 @@ func (m *member) startRecovery() {
 	m.startTask(recoveryTask, func(ctx context.Context) {
 		for wait.ForDuration(ctx, delay) {
 			heads := m.runner.session.GetHeads()
-			if delay = 0; wait.ForDuration(ctx, maxRecoveredLag) && m.observer.HasStreamed(heads) && m.isReady(ctx) {
+			if delay = 0; wait.ForDuration(ctx, maxRecoveredLag) && m.observer.HasStreamed(heads) && m.observer.IsReady(ctx) {
 				m.setCondition(history.Backfilling, m.lacksHistory)
 				for _, condition := range []history.Condition{
 					history.Recovering, history.DiskReplaced, history.CounterFaulty, history.Frozen, history.StartedReadOnly,

@@ -141,7 +141,6 @@ func (r *runner) waitForAdoption(ctx context.Context, epoch uint64) error {
 // waitForEpoch records change once every member that is not impaired is ready in its epoch.
 func (r *runner) waitForEpoch(ctx context.Context, change history.RosterChange) {
 	r.forEachMember(func(m *member) {
-		m.hasForked.Store(false)
 		if !wait.ForCondition(ctx, r.getPollInterval(), func() bool {
 			return r.checkImpaired(m.index) || m.observer.IsReady(ctx) && m.hasAdoptedRoster(ctx) && m.observer.IsReady(ctx)
 		}) {

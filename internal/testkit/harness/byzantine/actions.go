@@ -15,6 +15,7 @@ import (
 //
 // actionKinds restricts the actions of the behaviors whose secondary tactics would hide that the main one never acts.
 var actionKinds = map[string][]wire.Kind{
+	"false-latest":           {wire.KindVote},
 	"corrupt-votes":          {wire.KindVote},
 	"censor":                 {wire.KindSubmit},
 	"partial-relay":          {wire.KindBlock},

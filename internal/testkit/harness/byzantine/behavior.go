@@ -12,7 +12,7 @@ import (
 // tactic adds filters and periodic tasks to a member.
 type tactic func(m *member)
 
-// behaviors maps each name to its tactics. docs/guarantees.md describes them.
+// behaviors maps each name to its tactics. docs/faults.md describes them.
 var behaviors = map[string][]tactic{
 	"equivocate":   {splitBatches},
 	"two-stamps":   {splitStamps},
@@ -26,6 +26,12 @@ var behaviors = map[string][]tactic{
 	"hide-confirmation": {hideConfirmation},
 	"late-release":      {releaseLate},
 	"unconfirmed-links": {certifyWithoutConfirmation},
+	"late-certificates": {revealAfterEviction},
+
+	"repeat-echoes":    {obstructFailover, voteForFaultyRelays, repeatEchoes},
+	"alternate-stamps": {obstructFailover, voteForFaultyRelays, alternateStamps},
+	"false-rounds":     {obstructFailover, voteForFaultyRelays, proposeFalseRounds},
+	"replay-entries":   {obstructFailover, voteForFaultyRelays, replayEntries},
 
 	"censor":                 {obstructFailover, censorSenders},
 	"partial-relay":          {obstructFailover, omitVictims},
@@ -55,6 +61,7 @@ var behaviors = map[string][]tactic{
 	"withhold-votes": {withholdVotes},
 	"invalid-votes":  {invalidateVotes},
 	"corrupt-votes":  {withholdBlocks, corruptVotes},
+	"false-latest":   {voteFalseLatest},
 	"extreme-times":  {voteExtremeTimes, reportExtremeReadings},
 
 	"pick-readings": {openPickedRounds, reportEdgeReadings},

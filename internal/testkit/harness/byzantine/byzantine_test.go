@@ -23,7 +23,8 @@ import (
 func TestEachBehaviorIsInMixedOrListedAsOmitted(t *testing.T) {
 	omitted := []string{"abandon-locks", "hide-by-opening", "hide-by-stamps", "hide-confirmation", "late-release"}
 	omitted = append(omitted, "false-seals", "ignore-closing", "silent-proposer", "split-closing", "stolen-key")
-	omitted = append(omitted, "false-pongs", "repeat-envelopes", "unconfirmed-links")
+	omitted = append(omitted, "false-pongs", "repeat-envelopes", "unconfirmed-links", "late-certificates")
+	omitted = append(omitted, "repeat-echoes", "alternate-stamps", "false-rounds", "replay-entries", "false-latest")
 	actual := slices.Sorted(slices.Values(append(omitted, mixedOrder...)))
 	if expected := slices.Sorted(maps.Keys(behaviors)); !slices.Equal(actual, expected) {
 		t.Errorf("mixedOrder and omitted have %v, expected each of %v once", actual, expected)

@@ -173,7 +173,7 @@ func (m *member) voteInBallot(proposal *epoch.Proposal, preparePeers, commitPeer
 	sendVote(epoch.PhaseCommit, m.roster.BuildClosingBlock(proposal.Terms, proposal.Ballot), commitPeers)
 }
 
-// lastValue holds the value of the last ballot. It is safe for concurrent use.
+// lastValue holds the value of the last ballot or round. It is safe for concurrent use.
 type lastValue[T any] struct {
 	mutex  sync.Mutex
 	ballot evidence.Time
@@ -186,5 +186,11 @@ func (l *lastValue[T]) getOrCreate(ballot evidence.Time, create func() T) T {
 	if l.ballot != ballot {
 		l.ballot, l.value = ballot, create()
 	}
+	return l.value
+}
+
+func (l *lastValue[T]) getValue() T {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
 	return l.value
 }

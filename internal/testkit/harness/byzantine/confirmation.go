@@ -1,6 +1,7 @@
 package byzantine
 
 import (
+	"cmp"
 	"slices"
 	"sync"
 
@@ -9,7 +10,7 @@ import (
 )
 
 // withholdConfirmations relays at full speed, but puts a vote that rejects the confirmations into each certificate.
-// Senders then get their echo and ready certificates in time, and nothing is delivered.
+// Every link is then locked in time, and nothing is delivered.
 func withholdConfirmations(m *member) {
 	type sentBlock struct {
 		*wire.Block
@@ -33,9 +34,6 @@ func withholdConfirmations(m *member) {
 		block := blocks[index]
 		if block.altered[certificate.Digest] == nil {
 			block.altered[certificate.Digest] = m.rejectConfirmations(block.Block, certificate)
-			// The senders' ready entries name this certificate, so the node needs it too.
-			data := wire.Append(nil, &wire.Certificate{Certificate: block.altered[certificate.Digest]})
-			go func() { _ = m.handle(m.self, data) }() // It is valid.
 		}
 		return block.altered[certificate.Digest]
 	}
@@ -64,13 +62,15 @@ func withholdConfirmations(m *member) {
 	})
 }
 
-// rejectConfirmations returns a bare quorum of the votes in certificate, in which this member's rejects the confirmations of block.
+// rejectConfirmations returns a bare quorum of the votes in certificate, in which this member's rejects the confirmations
+// of block. It keeps the earliest votes, so that the fresh links keep their echo certificate.
 func (m *member) rejectConfirmations(block *wire.Block, certificate *evidence.Certificate) *evidence.Certificate {
-	vote := evidence.Vote{Voter: m.self, Interval: certificate.Votes[0].Interval}
+	vote := evidence.Vote{Voter: m.self, Interval: evidence.Interval{Earliest: block.Round, Latest: block.Round}}
 	for index := range block.Confirmations {
-		vote.Reject(len(block.Entries) + index)
+		vote.Reject(len(block.Proposed) + len(block.Repetitions) + index)
 	}
 	m.roster.SignVote(block.Digest, &vote, m.key)
 	others := slices.DeleteFunc(slices.Clone(certificate.Votes), func(other evidence.Vote) bool { return other.Voter == m.self })
+	slices.SortFunc(others, func(a, b evidence.Vote) int { return cmp.Compare(a.Interval.Latest, b.Interval.Latest) })
 	return m.roster.NewCertificate(certificate.BlockHeader, replaceVote(others[:m.roster.GetQuorumSize()-1], vote))
 }

@@ -6,133 +6,146 @@ import (
 	"time"
 
 	"github.com/hillcrest-clearing/quorate/evidence"
+	"github.com/hillcrest-clearing/quorate/internal/wait"
 	"github.com/hillcrest-clearing/quorate/internal/wire"
 )
 
-// HiddenLinkLogMessage is in a member's log once the link that it hides has its ready certificate.
-const HiddenLinkLogMessage = "gathered the ready certificate of the hidden link"
+// HiddenLinkLogMessage is in a member's log once the link that it hides has its echo certificate.
+const HiddenLinkLogMessage = "gathered the echo certificate of the hidden link"
 
-// hideByOpening shows a ready certificate to one victim. The block that gathered it also raised every voter's promise.
-func hideByOpening(m *member) {
-	hideLink(m, hidingPlan{sendReadyBlock: gatherWithOpening, audience: m.victims[:1]})
-}
+var hiddenBody = []byte("halt that one member sees")
 
-// hideByStamps shows a ready certificate to one victim. The members whose votes it lacks have locked another stamp.
-func hideByStamps(m *member) {
-	hideLink(m, hidingPlan{sendReadyBlock: gatherWithTwoStamps, audience: m.victims[:1]})
-}
-
-// hideConfirmation has a bare quorum of other members confirm a link, and shows their certificate to one victim.
-func hideConfirmation(m *member) {
-	sendReadyBlock := []func(*hiddenLink) *wire.Block{gatherWithTwoStamps, gatherWithOpening}[m.position%2]
-	hideLink(m, hidingPlan{sendReadyBlock: sendReadyBlock, audience: m.victims[:1], isConfirmed: true})
-}
-
-// releaseLate shows a certificate to every honest member long after its votes: a ready certificate,
-// or at every second position a confirmation certificate.
-func releaseLate(m *member) {
-	isConfirmed := m.position%2 == 1
-	hideLink(m, hidingPlan{sendReadyBlock: gatherWithOpening, audience: m.honest, isConfirmed: isConfirmed, confirmsEarly: isConfirmed})
-}
-
-// hidingPlan says how to gather a certificate, and who gets it at the scenario's reveal event.
-type hidingPlan struct {
-	sendReadyBlock func(*hiddenLink) *wire.Block
-	audience       []int
-	// isConfirmed selects a confirmation certificate. Its voters hold the ready certificate,
-	// so it is gathered just before the revelation, unless confirmsEarly.
-	isConfirmed, confirmsEarly bool
-}
-
-// hiddenLink is a link whose last certificate only this member holds.
-type hiddenLink struct {
-	*stream
-	hidingPlan
-	batch *evidence.Batch
-	echo  *evidence.Certificate
-	// link has a Certificate once the ready votes have arrived, which the confirmation certificate replaces.
-	link       evidence.Delivery
-	isRevealed bool
-	attemptAt  time.Time
-}
-
-// hideLink has one halt certified in such a way that the honest members cannot gather its ready votes again.
-// The member votes on no other block.
-func hideLink(m *member, plan hidingPlan) {
-	h := &hiddenLink{stream: takeOverStream(m), hidingPlan: plan}
-	m.outgoing = append(m.outgoing, dropKinds(m.peers, wire.KindVote, wire.KindSupply))
-	m.actionKinds = []wire.Kind{} // Only the revelation counts.
-	m.runPeriodically(10*time.Millisecond, func(int) {
-		h.mutex.Lock()
-		defer h.mutex.Unlock()
-		h.runNextStep()
-	})
-}
-
-func (h *hiddenLink) runNextStep() {
-	const retryInterval = 500 * time.Millisecond
-	isCertified, shouldReveal := h.link.Certificate != nil, h.shouldReveal.Load()
-	isGathered := isCertified && h.roster.IsConfirmed(h.link) == h.isConfirmed
-	switch {
-	case !h.isTakenOver || h.isRevealed:
-	case isGathered && shouldReveal:
-		h.pushLink(h.audience)
-		h.isRevealed = true
-		h.actionCount.Add(1)
-	case isGathered || isCertified && !shouldReveal && !h.confirmsEarly || time.Since(h.attemptAt) < retryInterval:
-	case h.echo == nil:
-		h.attemptAt = time.Now()
-		h.gatherEcho()
-	default:
-		send := h.sendReadyBlock
-		if h.attemptAt = time.Now(); isCertified {
-			send = gatherConfirmation
-		}
-		h.startTally(send(h), func(certificate *evidence.Certificate) {
-			if h.link.Certificate == nil {
+// hideLink gathers certificates with gather until that returns a function, and calls that from the
+// scenario's reveal event on until it succeeds. The member votes on no other block.
+func hideLink(m *member, gather func(c *ownChain, head evidence.Head) (reveal func() bool)) {
+	var (
+		reveal     func() bool
+		isRevealed bool
+	)
+	m.outgoing = append(m.outgoing, dropKinds(m.peers, wire.KindVote))
+	takeOverChain(m, 10*time.Millisecond, func(c *ownChain, head evidence.Head) {
+		if reveal == nil {
+			if reveal = gather(c, head); reveal != nil {
 				log.Print(HiddenLinkLogMessage)
 			}
-			if h.link.Certificate == nil || isCertified {
-				h.link.Certificate = certificate
+		} else if !isRevealed && m.shouldReveal.Load() {
+			if isRevealed = reveal(); isRevealed {
+				m.actionCount.Add(1)
 			}
-		})
-	}
-}
-
-func (h *hiddenLink) pushLink(peers []int) {
-	h.sendMessage(&wire.Supply{Purpose: wire.PurposePush, Deliveries: []evidence.Delivery{h.link}}, peers...)
-}
-
-// gatherConfirmation gives the ready certificate to just enough honest members, without the first victim.
-func gatherConfirmation(h *hiddenLink) *wire.Block {
-	voters := slices.DeleteFunc(slices.Clone(h.honest), func(member int) bool { return member == h.victims[0] })
-	voters = voters[:min(len(voters), h.roster.GetQuorumSize()-1)]
-	h.pushLink(voters)
-	return h.sendConfirmation(voters, h.link.Ready)
-}
-
-func (h *hiddenLink) gatherEcho() {
-	if h.batch == nil {
-		payload, summary := buildPayload([]byte("halt that one member sees"), h.getTime())
-		h.batch = h.buildBatch(h.head.LastSequence+1, payload, summary)
-	}
-	h.startTally(h.sendBlock(h.honest, h.batch), func(echo *evidence.Certificate) {
-		if h.echo == nil {
-			h.echo, h.link = echo, h.signLink(h.head, h.batch, echo, h.getTime())
 		}
 	})
 }
 
-func gatherWithOpening(h *hiddenLink) *wire.Block {
-	return h.sendLinks(h.honest, []evidence.Delivery{h.link}, true)
+// echoHalt returns the hidden halt after head, with an echo certificate of voters, or nil.
+func (c *ownChain) echoHalt(voters []int, head evidence.Head) []evidence.Delivery {
+	return c.echoSubjects(voters, head, c.getBatch(head, 1, hiddenBody))
 }
 
-// gatherWithTwoStamps gives the link to just enough honest members for a quorum with this one, the first victim among them.
-func gatherWithTwoStamps(h *hiddenLink) *wire.Block {
-	voters := slices.Clone(h.honest)
+// outrankHalt returns the halt with its echo certificate, and an opening entry at its height with one of a higher round.
+func (c *ownChain) outrankHalt(head evidence.Head) (halt, opening []evidence.Delivery) {
+	if halt = c.echoHalt(c.honest, head); halt != nil {
+		opening = c.echoSubjects(c.honest, head, c.signOwnOpening(head))
+	}
+	return halt, opening
+}
+
+// listHonestPeersWithout returns all honest members but excluded.
+func (m *member) listHonestPeersWithout(excluded int) []int {
+	return slices.DeleteFunc(slices.Clone(m.honest), func(member int) bool { return member == excluded })
+}
+
+// hideByOpening shows an echo certificate to one victim, and to the others that of an opening entry which outranks it.
+func hideByOpening(m *member) {
+	hideLink(m, func(c *ownChain, head evidence.Head) func() bool {
+		halt, opening := c.outrankHalt(head)
+		if opening == nil {
+			return nil
+		}
+		return func() bool {
+			m.pushChain(halt, m.victims[0])
+			m.pushChain(opening, m.listHonestPeersWithout(m.victims[0])...)
+			return true
+		}
+	})
+}
+
+// hideByStamps shows an echo certificate of a bare quorum to one victim. The other members have echoed another stamp in a higher round.
+func hideByStamps(m *member) {
+	voters, voterCount := slices.Clone(m.honest), min(len(m.honest), m.roster.GetQuorumSize()-1)
 	slices.Reverse(voters) // The victims are last.
-	voterCount := h.roster.GetQuorumSize() - 1
-	reportFork()
-	h.sendLinks(voters[voterCount:], []evidence.Delivery{h.signLink(h.head, h.batch, h.echo, 0)}, false)
-	return h.sendLinks(voters[:voterCount], []evidence.Delivery{h.link}, false)
+	hideLink(m, func(c *ownChain, head evidence.Head) func() bool {
+		halt := c.echoHalt(voters[:voterCount], head)
+		if halt == nil {
+			return nil
+		}
+		c.echoHalt(voters[voterCount:], head)
+		return func() bool {
+			m.pushChain(halt, m.victims[0])
+			return true
+		}
+	})
+}
+
+// hideConfirmation has a bare quorum of other members confirm a link, and shows their certificate to one victim. The
+// remaining members get a rival of a lower round. The voters finish what they have locked, so all that follows the reveal event.
+func hideConfirmation(m *member) {
+	others := m.listHonestPeersWithout(m.victims[0])
+	voterCount := min(len(others), m.roster.GetQuorumSize()-1)
+	hideLink(m, func(c *ownChain, head evidence.Head) func() bool {
+		rival, opening := c.outrankHalt(head)
+		if opening == nil {
+			return nil
+		}
+		if m.position%2 == 1 {
+			rival = opening
+		}
+		return func() bool {
+			confirmed := m.confirmChain(others[:voterCount], c.echoHalt(others[:voterCount], m.getHead(m.self)))
+			if confirmed != nil {
+				m.pushChain(confirmed, m.victims[0])
+				m.pushChain(rival, others[voterCount:]...)
+			}
+			return confirmed != nil
+		}
+	})
+}
+
+// releaseLate shows a certificate to every honest member long after its votes: an echo
+// certificate that a hidden one outranks, or at every second position a confirmation certificate.
+func releaseLate(m *member) {
+	hideLink(m, func(c *ownChain, head evidence.Head) func() bool {
+		var halt []evidence.Delivery
+		if m.position%2 == 1 {
+			halt = m.confirmChain(m.honest[:min(len(m.honest), m.roster.GetQuorumSize()-1)], c.echoHalt(m.honest, head))
+		} else if outranked, opening := c.outrankHalt(head); opening != nil {
+			halt = outranked
+		}
+		if halt == nil {
+			return nil
+		}
+		return func() bool {
+			m.pushChain(halt, m.honest...)
+			return true
+		}
+	})
+}
+
+// revealAfterEviction gathers an echo certificate, and sends further blocks until the voters have evicted the link. Then
+// it shows them the certificate alone, and a second later gives one victim the link too. It does that again and again.
+func revealAfterEviction(m *member) {
+	const evictingBlockCount, payloadDelay, deliveryTimeout = 8, time.Second, 5 * time.Second
+	takeOverChain(m, 100*time.Millisecond, func(c *ownChain, head evidence.Head) {
+		halt := c.echoHalt(m.honest, head)
+		if halt == nil {
+			return
+		}
+		for range evictingBlockCount {
+			m.sendBlock(m.honest, m.buildBlock(m.getTime(), wire.Items{Repetitions: []wire.Repetition{{Sender: m.self, Ready: drawDigest()}}}))()
+		}
+		m.sendMessage(&wire.Certificate{Certificate: halt[0].Certificate}, m.honest...)
+		m.actionCount.Add(1)
+		wait.ForDuration(m.ctx, payloadDelay)
+		m.pushChain(halt, m.victims[0])
+		c.waitForDelivery(halt[0].Ready.Height, deliveryTimeout)
+	})
 }

@@ -43,7 +43,7 @@ func delayWithinLimits(m *member) {
 	filterReceived(m, func(peer int, submit *wire.Submit) bool {
 		mutex.Lock()
 		defer mutex.Unlock()
-		held, others := &wire.Submit{}, &wire.Submit{Links: submit.Links}
+		held, others := &wire.Submit{}, &wire.Submit{Locks: submit.Locks}
 		for _, entry := range submit.Entries {
 			if _, isBatch := entry.(*evidence.Batch); isBatch {
 				held.Entries = append(held.Entries, entry)

@@ -29,6 +29,7 @@ type member struct {
 	key    evidence.PrivateKey
 	// settings are those of the node in its current epoch.
 	settings *config.Node
+	service  *atomic.Pointer[node.Service]
 	// position is the member's index among the faulty ones, of which the first was the relay.
 	position int
 	seed     uint64
@@ -41,6 +42,9 @@ type member struct {
 
 	// draws is nil while the node takes part in the choice of the relay itself.
 	draws *draws
+	// tallies maps the digest of each block of sendBlock to its chan evidence.Vote. roundLead is a time.Duration: see pickRound.
+	tallies   sync.Map
+	roundLead atomic.Int64
 	// search is nil unless the member delays as the relay.
 	search *delaySearch
 	// shouldReveal becomes true at the scenario's reveal event.
@@ -101,7 +105,7 @@ func (m *member) acceptIncoming(peer int, data []byte) bool {
 		}
 		return false
 	}
-	return m.applyFilters(m.incoming, peer, data)
+	return !m.takeVote(peer, data) && m.applyFilters(m.incoming, peer, data)
 }
 
 func (m *member) sendFiltered(peer int, data []byte) {

@@ -1,9 +1,6 @@
 package byzantine
 
-import (
-	"log"
-	"slices"
-)
+import "slices"
 
 // The behaviors that give each member one of the others, by its position.
 const (
@@ -61,11 +58,6 @@ func selectBehavior(name string, position, faultyCount int, seed uint64) string 
 	}
 	return name
 }
-
-// ForkLogMessage is in a member's log before each second ready entry of one height that it sends.
-const ForkLogMessage = "signed two ready entries of one height"
-
-func reportFork() { log.Print(ForkLogMessage) }
 
 // assignBehaviors returns the first faultyCount behaviors of order, which repeats. Only position 0 is certain
 // to relay, so successive seeds swap each of relayBehaviors into it. Seed 1 keeps the order.

@@ -131,21 +131,16 @@ func repeatEnvelopes(m *member) {
 	}
 }
 
-// floodRelays has every honest member relay the same large batch again and again,
-// so that each spends its own budget at its peers.
+// floodRelays submits the same large batch, which follows a gap in the sequences, to every honest member again and again.
 func floodRelays(m *member) {
-	s := followStream(m, func(*stream, evidence.Entry) {})
 	var batch *evidence.Batch
 	m.runPeriodically(250*time.Millisecond, func(int) {
-		s.mutex.Lock()
-		defer s.mutex.Unlock()
-		if s.head.Incarnation == 0 {
+		head := m.getHead(m.self)
+		if head.Incarnation == 0 {
 			return
 		}
-		if batch == nil || batch.Opening != s.head.Opening {
-			payload, summary := buildPayload(make([]byte, evidence.MaxBodySize), s.getTime())
-			batch = s.buildBatch(s.head.LastSequence+uint64(m.roster.Limits.WindowBytes/2), payload, summary)
-			m.roster.SignEntry(batch, m.key)
+		if batch == nil || batch.Opening != head.Opening {
+			batch = m.signBatch(head, head.LastSequence+uint64(m.roster.Limits.WindowBytes/2), make([]byte, evidence.MaxBodySize), m.getTime())
 		}
 		m.sendMessage(&wire.Submit{Entries: []evidence.Entry{batch}}, m.honest...)
 	})

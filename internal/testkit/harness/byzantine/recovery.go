@@ -1,6 +1,7 @@
 package byzantine
 
 import (
+	"math"
 	"math/rand/v2"
 	"slices"
 	"sync/atomic"
@@ -23,7 +24,7 @@ func claimFalseHeads(m *member) {
 func supplyFalseLinks(m *member) {
 	var first atomic.Pointer[wire.Supply]
 	filterSent(m, func(peer int, supply *wire.Supply) bool {
-		if len(supply.Deliveries) > 0 {
+		if len(supply.Deliveries)+len(supply.Locks) > 0 {
 			first.CompareAndSwap(nil, supply)
 		}
 		reply := &wire.Supply{Purpose: supply.Purpose, HasMore: true}
@@ -32,10 +33,10 @@ func supplyFalseLinks(m *member) {
 			return false
 		case 1:
 			if old != nil {
-				reply.Deliveries = old.Deliveries
+				reply.Deliveries, reply.Locks = old.Deliveries, old.Locks
 			}
 		case 2:
-			reply.Deliveries = supply.Deliveries[:min(1, len(supply.Deliveries))]
+			reply.Deliveries, reply.Locks = supply.Deliveries[:min(1, len(supply.Deliveries))], supply.Locks[:min(1, len(supply.Locks))]
 		case 3:
 			m.transmit(peer, flipBit(wire.Append(nil, supply)))
 			return false
@@ -48,9 +49,10 @@ func supplyFalseLinks(m *member) {
 // answerFalsely tells a rejoining node that this member has no head and no lock. At every
 // second position it claims huge heads or locks that it never supplies instead.
 func answerFalsely(m *member) {
+	hugeTip := wire.Tip{Height: evidence.MaxSequence, Round: math.MaxInt64}
 	m.outgoing = append(m.outgoing, dropKinds(m.peers, wire.KindLockReply))
 	filterSent(m, func(peer int, answer *wire.Answer) bool {
-		summary := []wire.Summary{{}, {Height: evidence.MaxSequence}, {}, {Tips: []wire.Tip{{Height: evidence.MaxSequence}}}}[m.position%4]
+		summary := []wire.Summary{{}, {Height: evidence.MaxSequence}, {}, {Tips: []wire.Tip{hugeTip}}}[m.position%4]
 		falsified := *answer
 		falsified.Report = wire.BuildReport(len(answer.Heights), func(int) wire.Summary { return summary })
 		m.sendMessage(&falsified, peer)

@@ -37,11 +37,11 @@ func omitVictims(m *member) {
 func withholdCertificates(m *member) {
 	m.outgoing = append(m.outgoing, dropKinds(m.honest, wire.KindCertificate, wire.KindSupply))
 	filterSent(m, func(peer int, block *wire.Block) bool {
-		if block.Previous == nil || !slices.Contains(m.honest, peer) {
+		if block.Previous == nil && block.Locks == nil || !slices.Contains(m.honest, peer) {
 			return true
 		}
 		stripped := *block
-		stripped.Previous = nil
+		stripped.Previous, stripped.Locks = nil, nil
 		m.sendMessage(&stripped, peer)
 		return false
 	})

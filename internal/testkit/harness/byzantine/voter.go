@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"math"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"github.com/hillcrest-clearing/quorate/evidence"
@@ -70,5 +71,53 @@ func voteExtremeTimes(m *member) {
 	rewriteVotes(m, func(blockDigest evidence.Digest, vote *evidence.Vote) {
 		vote.Interval = intervals[int(blockDigest[0])%len(intervals)]
 		m.roster.SignVote(blockDigest, vote, m.key)
+	})
+}
+
+// voteFalseLatest votes as soon as a block arrives, so that its vote is in the first quorum. For an honest relay, the
+// vote's latest is after the stamp. For a faulty one it is the round, however old that is.
+func voteFalseLatest(m *member) {
+	var last lastValue[evidence.Digest]
+	filterSent(m, func(peer int, message *wire.Vote) bool { // A block that arrives in shards gets only this vote.
+		if message.BlockDigest != last.getValue() {
+			m.sendVote(peer, message.BlockDigest, message.Vote.Interval.Latest.Add(-m.roster.Limits.StampWindow))
+		}
+		return false
+	})
+	observeBlocks(m, func(block *wire.Block) {
+		last.getOrCreate(block.Round, func() evidence.Digest { return block.Digest })
+		m.sendVote(block.Header.Relay, block.Digest, block.Round)
+	})
+}
+
+// voteForFaultyRelays is voteFalseLatest for a member that never votes for an honest relay.
+func voteForFaultyRelays(m *member) {
+	observeBlocks(m, func(block *wire.Block) {
+		if !slices.Contains(m.honest, block.Header.Relay) {
+			m.sendVote(block.Header.Relay, block.Digest, block.Round)
+		}
+	})
+}
+
+// sendVote accepts every item of relay's block in round, with the times of voteFalseLatest.
+func (m *member) sendVote(relay int, blockDigest evidence.Digest, round evidence.Time) {
+	if slices.Contains(m.honest, relay) {
+		round = round.Add(2*m.roster.Limits.StampWindow + 1)
+	}
+	m.sendMessage(&wire.Vote{BlockDigest: blockDigest, Vote: m.signVote(blockDigest, round)}, relay)
+}
+
+// observeBlocks passes the blocks that arrive whole, directly or through a forwarder, to observe.
+func observeBlocks(m *member, observe func(*wire.Block)) {
+	m.incoming = append(m.incoming, func(peer int, data []byte) bool {
+		if envelope := m.decodeEnvelope(data); envelope != nil {
+			peer, data = envelope.Root, envelope.Message
+		}
+		if wire.Kind(data[0]) == wire.KindBlock {
+			if block, err := wire.Decode(m.roster, peer, data); err == nil {
+				observe(block.(*wire.Block))
+			}
+		}
+		return true
 	})
 }

@@ -18,7 +18,8 @@ type Wrapper struct {
 	ctx           context.Context
 	actionLogPath string
 	// member is nil while the node is honest.
-	member atomic.Pointer[member]
+	member  atomic.Pointer[member]
+	service atomic.Pointer[node.Service]
 
 	mutex sync.Mutex
 	// settings, send and handle are the arguments of the last WrapNetwork, or nil.
@@ -33,6 +34,9 @@ type Wrapper struct {
 func NewWrapper(ctx context.Context, actionLogPath string) *Wrapper {
 	return &Wrapper{ctx: ctx, actionLogPath: actionLogPath, stopMember: func() {}}
 }
+
+// SetService is a node.Environment.HandleOpen.
+func (w *Wrapper) SetService(service *node.Service) { w.service.Store(service) }
 
 // SetRole is a faultnode.SetRoleFunc. A new role starts without the state of the previous one.
 func (w *Wrapper) SetRole(role scenario.Role, shouldReveal bool) error {
@@ -63,7 +67,7 @@ func (w *Wrapper) startMember() error {
 		*members = convertIndexes(*members, w.settings.Roster)
 	}
 	m := newMember(ctx, w.settings, role, w.send)
-	m.handle = w.handle
+	m.handle, m.service = w.handle, &w.service
 	if err := m.installBehavior(role.Behavior); err != nil {
 		return err
 	}
