@@ -177,3 +177,19 @@ func TestEmptyNodeStartsAtTheHeadThatItsSourceHasSkipped(t *testing.T) {
 	c.startNode(emptied)
 	c.waitForRecords(emptied, 3, 1)
 }
+
+// The backup of member 3 is from before its fetch of the closed epoch, and no other backup has that epoch's last link.
+func TestEmptyNodeGetsTheHeadOfAGapThatEndsAtTheClosing(t *testing.T) {
+	t.Parallel()
+	c := newClosedCluster(t, "fourth", "fifth")
+	c.startStoreAt(c.hosts[3], (*store.Store).StartAbove, c.links[len(c.links)-1:])
+	c.storeLinks(c.hosts[2], c.links[:2])
+	for _, host := range c.hosts {
+		host.settings.FetchesHistory, host.settings.RestoreFrom = true, c.Members[3].Name
+		c.markRestored(host, host.disk)
+		c.startNode(host)
+	}
+	for _, host := range c.hosts[:2] {
+		c.waitForRecords(host, 5, 1)
+	}
+}

@@ -19,12 +19,20 @@ import (
 // storeSkippedChain gives the stopped node of h a store that has skipped the links below anchors.
 func (c *cluster) storeSkippedChain(h *host, anchors []evidence.Delivery) {
 	c.t.Helper()
+	c.startStoreAt(h, (*store.Store).StartAt, anchors)
+}
+
+// startStoreAt calls start, which is StartAt or StartAbove, with a new store of h and links.
+func (c *cluster) startStoreAt(
+	h *host, start func(*store.Store, []evidence.Delivery, evidence.Time) (store.State, error), links []evidence.Delivery,
+) {
+	c.t.Helper()
 	opened, err := store.Open(store.Options{
 		Directory: h.settings.DataDirectory, Roster: c.Roster, Self: h.settings.Self, FS: disktest.Adapt(h.disk),
 	})
 	c.requireNoError(err)
 	c.listStore(h, opened)
-	_, err = opened.StartAt(anchors, anchors[0].Stamp.Latest)
+	_, err = start(opened, links, links[0].Stamp.Latest)
 	c.requireNoError(errors.Join(err, opened.Close()))
 }
 

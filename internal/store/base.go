@@ -115,10 +115,9 @@ func (s *Store) startStore(skipped, anchors []evidence.Delivery, latest evidence
 	} else if !s.IsEmpty() || len(dropUncertified(anchors)) < len(anchors) {
 		return State{}, errors.New("start from a checkpoint: the store is not empty, or a chain ends without a certificate")
 	}
-	if s.omitsOlderLinks {
-		if err := s.saveSkippedHeads(skipped); err != nil {
-			return State{}, fmt.Errorf("start from a checkpoint: %w", err)
-		}
+	// A backup can precede the fetch of these links, and a peer with restore_from starts at them.
+	if err := s.saveSkippedHeads(skipped); err != nil {
+		return State{}, fmt.Errorf("start from a checkpoint: %w", err)
 	}
 	s.openedState = nil
 	return s.recoverState(func(a *archive) {
