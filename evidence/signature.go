@@ -5,8 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"iter"
-	"slices"
-	"sync"
 
 	"github.com/oasisprotocol/curve25519-voi/curve"
 	"github.com/oasisprotocol/curve25519-voi/curve/scalar"
@@ -56,31 +54,20 @@ func isTorsionFree(point *curve.EdwardsPoint) bool {
 	return product.IsIdentity()
 }
 
-// keyTables holds the members' node keys for the vector verifier and for the library. A table is built on its first use.
-type keyTables struct {
-	vectorVerifier *ed25519x8.Verifier
-	libraryKeys    []func() *expandedKey
+// keyTables verifies signatures by the members' node keys.
+type keyTables = *ed25519x8.Verifier
+
+// newKeyTables requires node keys that validateEncoding accepts.
+func newKeyTables(members []Member) keyTables {
+	return ed25519x8.NewVerifier(ed25519x8.ListBackends()[0], listNodeKeys(members))
 }
 
-// expandedKey holds the library's tables of a key, for single checks and for the batch equation.
-type expandedKey struct {
-	single *ed25519.ExpandedPublicKey
-	point  *curve.ExpandedEdwardsPoint
-}
-
-// newKeyTables requires node keys that validateEncoding accepts, so decoding them cannot fail.
-func newKeyTables(members []Member) (tables keyTables) {
+func listNodeKeys(members []Member) [][32]byte {
 	keys := make([][32]byte, len(members))
 	for index := range members {
 		keys[index] = members[index].NodeKey
-		tables.libraryKeys = append(tables.libraryKeys, sync.OnceValue(func() *expandedKey {
-			single, _ := ed25519.NewExpandedPublicKey(keys[index][:])
-			point, _ := curve.NewEdwardsPoint().SetCompressedY((*curve.CompressedEdwardsY)(&keys[index]))
-			return &expandedKey{single: single, point: curve.NewExpandedEdwardsPoint(point)}
-		}))
 	}
-	tables.vectorVerifier = ed25519x8.NewVerifier(keys)
-	return tables
+	return keys
 }
 
 // Signer signs messages with one member's key.
@@ -116,18 +103,20 @@ func (r *Roster) VerifySignature(check SignatureCheck) bool {
 
 // VerifySignatures reports whether all checks satisfy the acceptance rule. It is several times faster than a call for each.
 func (r *Roster) VerifySignatures(checks []SignatureCheck) bool {
-	if !useVectorVerifier && len(checks) > 1 {
-		// Locating the invalid signature would cost twice as much as the equation.
-		return r.verifyBatchEquation(checks)
-	}
 	return r.findInvalidSignature(checks) < 0
 }
 
 // FindInvalidSignatures yields the index of each check that fails the acceptance rule, in ascending order.
 func (r *Roster) FindInvalidSignatures(checks []SignatureCheck) iter.Seq[int] {
 	return func(yield func(int) bool) {
-		for index, isAccepted := range r.prevalidateSignatures(checks) {
-			if !isAccepted && !r.verifyWithLibrary(&checks[index]) && !yield(index) {
+		// The library confirms the first rejection, so a defect in the tables' arithmetic cannot reject
+		// a valid certificate. It costs as much as 15 checks, so faulty members get it only once in a call.
+		isConfirmed := false
+		for index, isAccepted := range r.verifyWithTables(checks) {
+			if isAccepted {
+				continue
+			}
+			if isConfirmed = isConfirmed || !r.verifyWithLibrary(&checks[index]); isConfirmed && !yield(index) {
 				return
 			}
 		}
@@ -142,24 +131,17 @@ func (r *Roster) findInvalidSignature(checks []SignatureCheck) int {
 	return -1
 }
 
-// verifyWithLibrary applies the acceptance rule. The faster checks must accept nothing that it rejects.
+// verifyWithLibrary defines the acceptance rule. verifyWithTables must agree with it on all inputs.
 func (r *Roster) verifyWithLibrary(check *SignatureCheck) bool {
-	key := r.nodeKeys.libraryKeys[check.Member]().single
-	return ed25519.VerifyExpandedWithOptions(key, check.Message, check.Signature[:], acceptanceRule)
+	return ed25519.VerifyWithOptions(r.Members[check.Member].NodeKey[:], check.Message, check.Signature[:], acceptanceRule)
 }
 
-// useVectorVerifier is a variable so that tests can run both paths on one processor.
-var useVectorVerifier = ed25519x8.IsSupported()
-
-// prevalidateSignatures returns true for checks that satisfy the acceptance rule, and false for those that it leaves undecided.
-func (r *Roster) prevalidateSignatures(checks []SignatureCheck) []bool {
-	if !useVectorVerifier {
-		return slices.Repeat([]bool{len(checks) > 1 && r.verifyBatchEquation(checks)}, len(checks))
-	}
-	vectorChecks := make([]ed25519x8.Check, len(checks))
+// verifyWithTables returns the verdict of each check.
+func (r *Roster) verifyWithTables(checks []SignatureCheck) []bool {
+	tableChecks := make([]ed25519x8.Check, len(checks))
 	for index := range checks {
 		check := &checks[index]
-		vectorChecks[index] = ed25519x8.Check{KeyIndex: check.Member, Message: check.Message, Signature: (*[64]byte)(&check.Signature)}
+		tableChecks[index] = ed25519x8.Check{KeyIndex: check.Member, Message: check.Message, Signature: (*[64]byte)(&check.Signature)}
 	}
-	return r.nodeKeys.vectorVerifier.Verify(vectorChecks)
+	return r.nodeKeys.Verify(tableChecks)
 }

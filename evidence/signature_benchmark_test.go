@@ -5,24 +5,22 @@ package evidence_test
 import (
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/hillcrest-clearing/quorate/evidence"
 	"github.com/hillcrest-clearing/quorate/internal/testkit/testroster"
 )
 
-// signBlocks returns the checks of 64 blocks, each with voteCount votes by distinct members and two entries
-// by each of senderCount members. Blocks differ, so a benchmark reads all of each key's table.
-func signBlocks(group *testroster.Group, voteCount, senderCount int) (blocks [64][]evidence.SignatureCheck) {
+// signBlocks returns 64 blocks of voteCount votes. Blocks differ, so a benchmark reads all of each key's table.
+func signBlocks(group *testroster.Group, voteCount int) (blocks [64][]evidence.SignatureCheck) {
 	for block := range blocks {
 		members := rand.Perm(len(group.Members))
-		for index := range voteCount + 2*senderCount {
-			member, size := members[index%len(members)], 95
-			if index >= voteCount {
-				member, size = members[(index-voteCount)/2], 170
-			}
-			blocks[block] = append(blocks[block], signCheck(group.NodeKeys[member], member, fmt.Sprintf("%0*d", size, rand.Int())))
+		for index := range voteCount {
+			member := members[index%len(members)]
+			blocks[block] = append(blocks[block], signCheck(group.NodeKeys[member], member, fmt.Sprintf("%095d", rand.Int())))
 		}
 	}
 	return blocks
@@ -36,23 +34,47 @@ func getProcessorTime() int64 {
 	return usage.Utime.Nano() + usage.Stime.Nano()
 }
 
+// BenchmarkVerifySignatures uses the fastest backend. GODEBUG=cpu.avx512ifma=off selects AVX2, and cpu.avx2=off then the portable one.
+// A cold call follows a pass over 64 MiB, which evicts the tables from the caches.
 func BenchmarkVerifySignatures(b *testing.B) {
-	for _, shape := range []struct{ memberCount, voteCount, senderCount int }{{61, 1, 0}, {61, 0, 1}, {61, 41, 30}, {1000, 667, 0}} {
-		b.Run(fmt.Sprintf("members=%d/signatures=%d", shape.memberCount, shape.voteCount+2*shape.senderCount), func(b *testing.B) {
+	for _, shape := range []struct{ memberCount, voteCount int }{{61, 1}, {61, 8}, {61, 41}, {61, 64}, {1000, 667}} {
+		b.Run(fmt.Sprint("signatures=", shape.voteCount), func(b *testing.B) {
 			group := testroster.NewGroup(shape.memberCount)
-			blocks := signBlocks(group, shape.voteCount, shape.senderCount)
-			for _, checks := range blocks[:8] {
+			blocks := signBlocks(group, shape.voteCount)
+			for _, checks := range blocks {
 				group.VerifySignatures(checks)
 			}
-			startTime := getProcessorTime()
-			for index := 0; b.Loop(); index++ {
-				if !group.VerifySignatures(blocks[index%len(blocks)]) {
-					b.Fatal("a valid signature is rejected")
-				}
+			for _, evictedSize := range []int{0, 64 << 20} {
+				b.Run(map[bool]string{false: "warm", true: "cold"}[evictedSize > 0], func(b *testing.B) {
+					measureBlocks(b, group.Roster, blocks[:], make([]byte, evictedSize))
+				})
 			}
-			b.ReportMetric(float64(getProcessorTime()-startTime)/float64(b.N*len(blocks[0])), "cpu-ns/signature")
 		})
 	}
+}
+
+// measureBlocks reports the best and the median call, which are meaningful on a loaded machine too,
+// and without a buffer the processor time.
+func measureBlocks(b *testing.B, roster *evidence.Roster, blocks [][]evidence.SignatureCheck, buffer []byte) {
+	b.Helper()
+	var durations []time.Duration
+	startTime := getProcessorTime()
+	for index := 0; b.Loop(); index++ {
+		for offset := 0; offset < len(buffer); offset += 64 {
+			buffer[offset]++
+		}
+		calledAt := time.Now()
+		if !roster.VerifySignatures(blocks[index%len(blocks)]) {
+			b.Fatal("a valid signature is rejected")
+		}
+		durations = append(durations, time.Since(calledAt))
+	}
+	if len(buffer) == 0 {
+		b.ReportMetric(float64(getProcessorTime()-startTime)/float64(b.N*len(blocks[0])), "cpu-ns/signature")
+	}
+	slices.Sort(durations)
+	b.ReportMetric(float64(durations[0])/float64(len(blocks[0])), "best-ns/signature")
+	b.ReportMetric(float64(durations[len(durations)/2])/float64(len(blocks[0])), "median-ns/signature")
 }
 
 func BenchmarkSign(b *testing.B) {

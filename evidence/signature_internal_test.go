@@ -1,26 +1,18 @@
 package evidence
 
-import "testing"
+import "github.com/hillcrest-clearing/quorate/internal/ed25519x8"
 
-// RunWithEachVerifier runs test with the batch equation and, if the processor supports it, with the vector verifier.
-func RunWithEachVerifier(t *testing.T, test func(*testing.T)) {
-	t.Helper()
-	if useVectorVerifier {
-		t.Run("vector", test)
-		useVectorVerifier = false
-		defer func() { useVectorVerifier = true }()
-	}
-	t.Run("batch", test)
+// WithBackend returns a copy of r that verifies signatures with backend.
+func (r *Roster) WithBackend(backend ed25519x8.Backend) *Roster {
+	roster := *r
+	roster.nodeKeys = ed25519x8.NewVerifier(backend, listNodeKeys(r.Members))
+	return &roster
 }
 
 func (r *Roster) VerifyWithLibrary(check SignatureCheck) bool {
 	return r.verifyWithLibrary(&check)
 }
 
-func (r *Roster) PrevalidateSignatures(checks []SignatureCheck) []bool {
-	return r.prevalidateSignatures(checks)
-}
-
-func (r *Roster) VerifyBatchEquation(checks []SignatureCheck) bool {
-	return r.verifyBatchEquation(checks)
+func (r *Roster) VerifyWithTables(checks []SignatureCheck) []bool {
+	return r.verifyWithTables(checks)
 }

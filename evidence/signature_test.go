@@ -13,6 +13,7 @@ import (
 	"github.com/oasisprotocol/curve25519-voi/curve/scalar"
 
 	"github.com/hillcrest-clearing/quorate/evidence"
+	"github.com/hillcrest-clearing/quorate/internal/ed25519x8"
 	"github.com/hillcrest-clearing/quorate/internal/testkit/testroster"
 )
 
@@ -95,14 +96,22 @@ func signCheck(signer evidence.Signer, member int, message string) evidence.Sign
 	return evidence.SignatureCheck{Member: member, Message: []byte(message), Signature: signer.Sign([]byte(message))}
 }
 
-// A batch has random coefficients and its algorithm depends on its size, so each size runs several times.
-func TestCraftedSignaturesHaveOneVerdict(t *testing.T) {
-	evidence.RunWithEachVerifier(t, testCraftedSignatures)
+// runWithEachBackend runs test on a group of 4 for each backend that the processor supports.
+func runWithEachBackend(t *testing.T, test func(*testing.T, *testroster.Group)) {
+	t.Helper()
+	for _, backend := range ed25519x8.ListBackends() {
+		group := testroster.NewGroup(4)
+		group.Roster = group.WithBackend(backend)
+		t.Run(backend.String(), func(t *testing.T) { test(t, group) })
+	}
 }
 
-func testCraftedSignatures(t *testing.T) {
+func TestCraftedSignaturesHaveOneVerdict(t *testing.T) {
+	runWithEachBackend(t, testCraftedSignatures)
+}
+
+func testCraftedSignatures(t *testing.T, group *testroster.Group) {
 	t.Helper()
-	group := testroster.NewGroup(4)
 	var honestChecks []evidence.SignatureCheck
 	for index := range 200 {
 		honestChecks = append(honestChecks, signCheck(group.NodeKeys[index%4], index%4, fmt.Sprint(index)))
@@ -116,18 +125,29 @@ func testCraftedSignatures(t *testing.T) {
 		if group.VerifySignature(check) != signer.isValid {
 			t.Errorf("%s: single check returns %t", signer.description, !signer.isValid)
 		}
-		for _, honestCount := range []int{0, 1, 1, 1, 1, 1, 1, 1, 1, 3, 40, 200} {
+		for _, honestCount := range []int{0, 1, 2, 3, 7, 40, 200} {
 			checks := append(slices.Clone(honestChecks[:honestCount]), check)
 			if batch := group.VerifySignatures(checks); batch != signer.isValid {
 				t.Errorf("%s: with %d other signatures, batch check returns %t", signer.description, honestCount, batch)
 			}
-			if honestCount > 0 && group.PrevalidateSignatures(checks)[honestCount] != signer.isValid {
+			if group.VerifyWithTables(checks)[honestCount] != signer.isValid {
 				t.Errorf("%s: with %d other signatures, the fast path returns %t", signer.description, honestCount, !signer.isValid)
 			}
 		}
 		if ed25519.Verify(ed25519.PublicKey(group.NodeKeys[0][32:]), check.Message, check.Signature[:]) != signer.isValid {
 			disagreementCount++
 		}
+	}
+	allChecks, expectedVerdicts := slices.Clone(honestChecks[:1]), []bool{true}
+	for _, signer := range listCraftedSigners(group.NodeKeys[0]) {
+		allChecks, expectedVerdicts = append(allChecks, signCheck(signer, 0, "crafted")), append(expectedVerdicts, signer.isValid)
+		// The other sign of x must not match any of the candidates for R.
+		signer.encodedR[31] ^= 0x80
+		check := signCheck(signer, 0, "crafted")
+		allChecks, expectedVerdicts = append(allChecks, check), append(expectedVerdicts, group.VerifyWithLibrary(check))
+	}
+	if verdicts := group.VerifyWithTables(allChecks); !slices.Equal(verdicts, expectedVerdicts) {
+		t.Errorf("all crafted signatures in one call have the verdicts %v, expected %v", verdicts, expectedVerdicts)
 	}
 	// The cofactorless equation rejects each of the 7 small-order points other than the identity, in both forms.
 	if disagreementCount != 14 {
@@ -139,7 +159,7 @@ func TestBatchRejectsErrorsThatCancel(t *testing.T) {
 	group := testroster.NewGroup(4)
 	signers := listCraftedSigners(group.NodeKeys[0])
 	checks := []evidence.SignatureCheck{signCheck(signers[0], 0, "first"), signCheck(signers[1], 0, "second")}
-	evidence.RunWithEachVerifier(t, func(t *testing.T) {
+	runWithEachBackend(t, func(t *testing.T, group *testroster.Group) {
 		t.Helper()
 		if group.VerifySignatures(checks) {
 			t.Error("batch accepts two signatures whose S are wrong by +1 and -1")
@@ -148,8 +168,7 @@ func TestBatchRejectsErrorsThatCancel(t *testing.T) {
 }
 
 func TestFindInvalidSignaturesYieldsEachInvalidIndex(t *testing.T) {
-	group := testroster.NewGroup(4)
-	evidence.RunWithEachVerifier(t, func(t *testing.T) {
+	runWithEachBackend(t, func(t *testing.T, group *testroster.Group) {
 		t.Helper()
 		for _, expected := range [][]int{nil, {0}, {40}, {7, 8, 23, 39}} {
 			checks := make([]evidence.SignatureCheck, 41)
@@ -189,7 +208,10 @@ func listInvalidKeys() (keys []evidence.PublicKey) {
 
 func FuzzVerifySignatures(f *testing.F) {
 	group := testroster.NewGroup(4)
-	honest := signCheck(group.NodeKeys[1], 1, "honest")
+	honest, rosters := signCheck(group.NodeKeys[1], 1, "honest"), map[string]*evidence.Roster{}
+	for _, backend := range ed25519x8.ListBackends() {
+		rosters[backend.String()] = group.WithBackend(backend)
+	}
 	for _, signer := range listCraftedSigners(group.NodeKeys[0]) {
 		f.Add(signer.encodedR[:], signer.nonce)
 	}
@@ -198,8 +220,10 @@ func FuzzVerifySignatures(f *testing.F) {
 		copy(signer.encodedR[:], encodedR)
 		checks := []evidence.SignatureCheck{signCheck(signer, 0, "crafted"), honest}
 		expected := group.VerifyWithLibrary(checks[0])
-		if group.PrevalidateSignatures(checks)[0] != expected || group.VerifyBatchEquation(checks) != expected {
-			t.Errorf("the library returns %t for %x, but a fast path does not", expected, checks[0].Signature)
+		for name, roster := range rosters {
+			if verdicts := roster.VerifyWithTables(checks); verdicts[0] != expected || !verdicts[1] {
+				t.Errorf("the library returns %t for %x, but %s returns %v", expected, checks[0].Signature, name, verdicts)
+			}
 		}
 	})
 }

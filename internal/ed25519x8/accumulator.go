@@ -1,26 +1,77 @@
 package ed25519x8
 
-// accumulator holds the point (x/z, y/z) in each lane, with t = xy/z, and the temporary values of the
-// formulas of RFC 8032, section 5.1.4. They are complete: no pair of points is a special case.
-// Its size is 4,096 bytes, so the allocator aligns it to cache lines.
-type accumulator struct {
-	x, y, z, t vector
-	e, f, g, h vector
-	entries    [3]vector
-	unused     vector
-	_          [256]byte
+// combsPerEquation counts the combs of an equation's two terms: the base point's, then the key's.
+const combsPerEquation = 2 * combCount
+
+// slot has one comb in each lane, and its digits. Invariant: a comb has each entry that its digits select.
+type slot[Entry any] struct {
+	digits    [maxStepCount][maxLaneCount]digit
+	combs     [maxLaneCount][]Entry
+	stepCount int
 }
 
-// sumTerms sets each lane to the sum of that lane of terms.
-func (a *accumulator) sumTerms(terms *[2]combTerm) {
-	one := vector{{1, 1, 1, 1, 1, 1, 1, 1}}
-	a.x, a.y, a.z, a.t = vector{}, one, one, vector{}
-	for step := max(terms[0].stepCount, terms[1].stepCount) - 1; step >= 0; step-- {
-		for index := range terms {
-			term := &terms[index]
-			for comb := 0; comb < combCount && step < term.stepCount; comb++ {
-				column := comb*term.stepCount + step
-				loadEntries(&a.entries, &term.combs[comb], &term.digits[column], &term.digits[max(column-1, 0)])
+// accumulator holds the point (x/z, y/z) in each lane, with eh = xy/z, and the temporary values of the
+// formulas of RFC 8032, section 5.1.4. They are complete: no pair of points is a special case.
+type accumulator[Vector, Entry any] struct {
+	// The allocator aligns an object of this size to cache lines, after a header of 8 bytes.
+	_          [56]byte
+	x, y, z, t Vector
+	e, f, g, h Vector
+	entries    [3]Vector
+	unused     Vector
+
+	*backend[Vector, Entry]
+
+	// An equation has 2^splitBits adjacent lanes, which share its combs, in combsPerEquation >> splitBits slots.
+	splitBits int
+	slots     [combsPerEquation]slot[Entry]
+}
+
+// resetSlots prepares for equationCount equations, with as many lanes as possible for each.
+func (a *accumulator[Vector, Entry]) resetSlots(equationCount int, keyShape combShape) {
+	// The combs in a slot must have the same number of steps.
+	maxSplit := combCount
+	if keyShape.stepCount == baseShape.stepCount {
+		maxSplit = combsPerEquation
+	}
+	for a.splitBits = 0; 2<<a.splitBits <= min(maxSplit, a.laneCount/equationCount); {
+		a.splitBits++
+	}
+	// A lane without an equation computes a point that is ignored.
+	for lane := equationCount << a.splitBits; lane < a.laneCount; lane++ {
+		for index := range a.slots {
+			slot := &a.slots[index]
+			slot.combs[lane] = a.baseTable[0]
+			for step := range slot.digits {
+				slot.digits[step][lane] = 0
+			}
+		}
+	}
+}
+
+// setTerm sets term 0 or 1 of an equation to the product of a little-endian scalar below L and the point of combs.
+func (a *accumulator[Vector, Entry]) setTerm(equation, term int, shape combShape, combs *table[Entry], scalar *[32]byte) {
+	var digits [combCount * maxStepCount]digit
+	shape.computeDigits(&digits, scalar)
+	for index, comb := range combs {
+		position := term*combCount + index
+		slot, lane := &a.slots[position>>a.splitBits], equation<<a.splitBits+position&(1<<a.splitBits-1)
+		slot.combs[lane], slot.stepCount = comb, shape.stepCount
+		for step, digit := range digits[index*shape.stepCount:][:shape.stepCount] {
+			slot.digits[step][lane] = digit
+		}
+	}
+}
+
+// sumSlots sets each lane to the sum of that lane's products.
+func (a *accumulator[Vector, Entry]) sumSlots() {
+	var zero Vector
+	a.x, a.y, a.z, a.e, a.h = zero, a.one, a.one, zero, a.one
+	slots := a.slots[:combsPerEquation>>a.splitBits]
+	for step := max(slots[0].stepCount, slots[len(slots)-1].stepCount) - 1; step >= 0; step-- {
+		for index := range slots {
+			if slot := &slots[index]; step < slot.stepCount {
+				a.loadEntries(&a.entries, &slot.combs, &slot.digits[step], &slot.digits[max(step-1, 0)])
 				a.addEntries()
 			}
 		}
@@ -30,34 +81,49 @@ func (a *accumulator) sumTerms(terms *[2]combTerm) {
 	}
 }
 
+// extractPoint sets point to the sum of an equation's lanes.
+func (a *accumulator[Vector, Entry]) extractPoint(point *projectivePoint, equation int) {
+	for part := range 1 << a.splitBits {
+		sum, lane := *point, equation<<a.splitBits+part
+		a.extractLane(&point.x, &a.x, lane)
+		a.extractLane(&point.y, &a.y, lane)
+		a.extractLane(&point.z, &a.z, lane)
+		if part > 0 {
+			point.addPoint(&sum)
+		}
+	}
+}
+
 // addEntries adds a.entries. Because the entries are halved, so are e, f, g and h, which gives the same point.
-func (a *accumulator) addEntries() {
-	addSubtract(&a.y, &a.x, &a.y, &a.x)
-	multiply(&a.t, &a.t, &a.entries[2])
-	multiply(&a.y, &a.y, &a.entries[0])
-	multiply(&a.x, &a.x, &a.entries[1])
-	addSubtract(&a.g, &a.f, &a.z, &a.t)
-	addSubtract(&a.h, &a.e, &a.y, &a.x)
+func (a *accumulator[Vector, Entry]) addEntries() {
+	a.addSubtract(&a.y, &a.x, &a.y, &a.x)
+	// Only an addition reads t, so it is computed here, from the factors of the previous operation.
+	a.multiply(&a.t, &a.e, &a.h)
+	a.multiply(&a.y, &a.y, &a.entries[0])
+	a.multiply(&a.x, &a.x, &a.entries[1])
+	a.multiply(&a.t, &a.t, &a.entries[2])
+	a.addSubtract(&a.h, &a.e, &a.y, &a.x)
+	a.addSubtract(&a.g, &a.f, &a.z, &a.t)
 	a.multiplyFactors()
 }
 
-// doublePoints uses e = 2xy, g = y^2 - x^2, h = y^2 + x^2 and f = 2z^2 - g.
-func (a *accumulator) doublePoints() {
-	multiply(&a.e, &a.x, &a.y)
-	multiply(&a.x, &a.x, &a.x)
-	multiply(&a.y, &a.y, &a.y)
-	multiply(&a.z, &a.z, &a.z)
-	addSubtract(&a.e, &a.unused, &a.e, &a.e)
-	addSubtract(&a.h, &a.g, &a.y, &a.x)
-	addSubtract(&a.z, &a.unused, &a.z, &a.z)
-	addSubtract(&a.unused, &a.f, &a.z, &a.g)
+// doublePoints uses e = 2xy, g = y^2 - x^2, h = y^2 + x^2 and f = 2z^2 + x^2 - y^2.
+func (a *accumulator[Vector, Entry]) doublePoints() {
+	a.addSubtract(&a.f, &a.unused, &a.z, &a.z)
+	a.multiply(&a.e, &a.x, &a.y)
+	a.multiply(&a.x, &a.x, &a.x)
+	a.multiply(&a.z, &a.f, &a.z)
+	a.multiply(&a.y, &a.y, &a.y)
+	a.addSubtract(&a.e, &a.unused, &a.e, &a.e)
+	a.addSubtract(&a.f, &a.unused, &a.z, &a.x)
+	a.addSubtract(&a.h, &a.g, &a.y, &a.x)
+	a.addSubtract(&a.unused, &a.f, &a.f, &a.y)
 	a.multiplyFactors()
 }
 
-// multiplyFactors sets the point to (e/g, h/f).
-func (a *accumulator) multiplyFactors() {
-	multiply(&a.y, &a.g, &a.h)
-	multiply(&a.x, &a.e, &a.f)
-	multiply(&a.t, &a.e, &a.h)
-	multiply(&a.z, &a.f, &a.g)
+// multiplyFactors sets the point to (e/g, h/f). Only f may be 4 times a reduced value.
+func (a *accumulator[Vector, Entry]) multiplyFactors() {
+	a.multiply(&a.y, &a.g, &a.h)
+	a.multiply(&a.x, &a.f, &a.e)
+	a.multiply(&a.z, &a.f, &a.g)
 }

@@ -19,8 +19,8 @@ type combShape struct {
 
 const (
 	combCount                = 2
-	minRowCount, maxRowCount = 4, 8
-	maxColumnCount           = 256 / minRowCount
+	minRowCount, maxRowCount = 4, 13
+	maxStepCount             = 256 / combCount / minRowCount
 )
 
 func newCombShape(rowCount int) combShape {
@@ -31,15 +31,20 @@ func newCombShape(rowCount int) combShape {
 // getEntryCount returns the length of one comb.
 func (s combShape) getEntryCount() int { return 1 << (s.rowCount - 1) }
 
-// entry has the limbs of (y+x)/2, (y-x)/2 and dxy of a point, and fills two cache lines.
-type entry = [16]uint64
+// entry has (y+x)/2, (y-x)/2 and dxy of a point.
+type entry = [3]field.Element
+
+// entrySize is the most bytes that a backend uses for an entry.
+const entrySize = 128
 
 // table holds multiples of a point P. Entry e of comb c is the sum over all rows
 // of ±2^(columnCount*row + stepCount*c) P, with + if bit row of e is set.
-type table [combCount][]entry
+type table[Entry any] [combCount][]Entry
 
-// digit selects the entry digit % 128 of a comb, negated if bit 7 is set.
-type digit = byte
+// digit selects the entry digit % negationBit of a comb, negated if negationBit is set.
+type digit = uint16
+
+const negationBit = 1 << 15
 
 func newElement(value uint32) *field.Element {
 	return new(field.Element).Mult32(new(field.Element).One(), value)
@@ -52,7 +57,7 @@ func divideElements(numerator, denominator uint32) *field.Element {
 var oneHalf, curveD = divideElements(1, 2), new(field.Element).Negate(divideElements(121665, 121666))
 
 // buildTable returns the table of point.
-func (s combShape) buildTable(point *edwards25519.Point) *table {
+func buildTable[Entry any](s combShape, point *edwards25519.Point, encodeEntry func(*entry) Entry) *table[Entry] {
 	// powers[c][row] is 2^(columnCount*row + stepCount*c) P.
 	var powers [combCount][maxRowCount]edwards25519.Point
 	powers[0][0].Set(point)
@@ -62,15 +67,15 @@ func (s combShape) buildTable(point *edwards25519.Point) *table {
 		}
 		powers[index%combCount][index/combCount].Set(power)
 	}
-	var combs table
+	var combs table[Entry]
 	for index := range combs {
-		combs[index] = buildComb(powers[index][:s.rowCount])
+		combs[index] = buildComb(powers[index][:s.rowCount], encodeEntry)
 	}
 	return &combs
 }
 
 // buildComb returns the sums of ±rows[i] in which the last row is negative. It overwrites rows.
-func buildComb(rows []edwards25519.Point) []entry {
+func buildComb[Entry any](rows []edwards25519.Point, encodeEntry func(*entry) Entry) []Entry {
 	sums := make([]edwards25519.Point, 1<<(len(rows)-1))
 	sums[0].Set(edwards25519.NewIdentityPoint())
 	for index := range rows {
@@ -83,20 +88,16 @@ func buildComb(rows []edwards25519.Point) []entry {
 		if index > 0 {
 			sums[index].Add(&sums[index&(index-1)], &rows[bits.TrailingZeros(uint(index))])
 		}
-		x, y, z, _ := sums[index].ExtendedCoordinates()
-		points[index] = projectivePoint{*x, *y, *z}
+		points[index] = newProjectivePoint(&sums[index])
 	}
 	normalizePoints(points)
-	entries := make([]entry, len(points))
+	entries, elements := make([]Entry, len(points)), new(entry)
 	for index := range points {
-		var elements [3]field.Element
 		x, y := &points[index].x, &points[index].y
 		elements[0].Multiply(elements[0].Add(y, x), oneHalf)
 		elements[1].Subtract(&elements[0], x)
 		elements[2].Multiply(elements[2].Multiply(x, y), curveD)
-		for position := range elements {
-			*(*[limbCount]uint64)(entries[index][position*limbCount:]) = splitLimbs(&elements[position])
-		}
+		entries[index] = encodeEntry(elements)
 	}
 	return entries
 }
@@ -104,19 +105,8 @@ func buildComb(rows []edwards25519.Point) []entry {
 // groupOrder is L, in little-endian words.
 var groupOrder = [4]uint64{0x5812631a5cf5d3ed, 0x14def9dea2f79cd6, 0, 1 << 60}
 
-// combTerm is a product of a scalar and a point of order L in each lane.
-type combTerm struct {
-	combShape
-	// combs[c][lane] is the first entry of a comb. Invariant: that comb has each entry that the lane's digits select.
-	combs  [combCount][laneCount]*entry
-	digits [maxColumnCount][laneCount]digit
-}
-
-// setLane sets one lane to the product of a little-endian scalar below L and the point of combs, which have t's shape.
-func (t *combTerm) setLane(lane int, combs *table, scalar *[32]byte) {
-	for index, comb := range combs {
-		t.combs[index][lane] = &comb[0]
-	}
+// computeDigits sets digits[column] for a little-endian scalar below L, which multiplies a point of order L.
+func (s combShape) computeDigits(digits *[combCount * maxStepCount]digit, scalar *[32]byte) {
 	// An even scalar becomes odd by adding L. For an odd scalar s, and n = rowCount*columnCount,
 	// bit i+1 of s + 2^n is set if the sign of 2^i is +.
 	var words [5]uint64
@@ -124,33 +114,23 @@ func (t *combTerm) setLane(lane int, combs *table, scalar *[32]byte) {
 	for index, orderWord := range groupOrder {
 		words[index], carry = bits.Add64(binary.LittleEndian.Uint64(scalar[8*index:]), orderWord&evenMask, carry)
 	}
-	words[4] = 1 << (t.rowCount*t.columnCount - 256)
-	// Byte c of columns[b] collects the signs of column 8b + c, with one bit for each row.
-	var storage [maxColumnCount / 8]uint64
-	columns := storage[:(t.columnCount+7)/8]
-	for row := range uint(t.rowCount) {
-		offset := row*uint(t.columnCount) + 1
-		word := words[offset/64]>>(offset%64) | words[offset/64+1]<<(64-offset%64)
-		for block := range columns {
-			columns[block] |= spreadBits[byte(word)] << (row & 7)
-			word >>= 8
-		}
+	words[4] = 1 << (s.rowCount*s.columnCount - 256)
+	var storage [maxRowCount]uint64
+	rows := storage[:s.rowCount]
+	for row := range rows {
+		offset := uint((s.rowCount-1-row)*s.columnCount + 1)
+		rows[row] = words[offset/64]>>(offset%64) | words[offset/64+1]<<(64-offset%64)
 	}
-	for block, signs := range columns {
-		// A comb has only the sums whose last row is negative. Each other sum is the negation of its complement.
-		isNegated := signs >> (t.rowCount - 1) & 0x0101010101010101
-		signs = (signs ^ isNegated*(1<<t.rowCount-1)) | isNegated<<7
-		for column := range 8 {
-			t.digits[8*block+column][lane] = digit(signs)
-			signs >>= 8
+	// signs has the digits of four columns. The multiplication moves bit i of a row to bit 16i.
+	const lowBits = 0x0001000100010001
+	for column := 0; column < s.columnCount; column += 4 {
+		signs := uint64(0)
+		for _, row := range rows {
+			signs = 2*signs + (row>>(column&63)&15)*(1|1<<15|1<<30|1<<45)&lowBits
 		}
+		// A comb has only the sums whose last row is negative. Each other sum is the negation of its complement.
+		isNegated := signs >> ((s.rowCount - 1) & 63) & lowBits
+		signs ^= isNegated * (1<<(s.rowCount&63) - 1 | negationBit)
+		*(*[4]digit)(digits[column:]) = [4]digit{digit(signs), digit(signs >> 16), digit(signs >> 32), digit(signs >> 48)}
 	}
 }
-
-// spreadBits[value] has bit i of value at bit 8i.
-var spreadBits = func() (words [256]uint64) {
-	for value := 1; value < len(words); value++ {
-		words[value] = words[value>>1]<<8 | uint64(value&1)
-	}
-	return words
-}()

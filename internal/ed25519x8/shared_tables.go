@@ -8,7 +8,7 @@ import (
 	"filippo.io/edwards25519"
 )
 
-type tableKey struct {
+type tableKey[Entry any] struct {
 	key   [32]byte
 	shape combShape
 }
@@ -17,17 +17,17 @@ type tableKey struct {
 var sharedTables sync.Map
 
 // getNegatedTable returns the table of -key. It builds one unless a Verifier still has it.
-func (s combShape) getNegatedTable(key [32]byte) *table {
-	identity := tableKey{key: key, shape: s}
+func getNegatedTable[Entry any](shape combShape, key [32]byte, encodeEntry func(*entry) Entry) *table[Entry] {
+	identity := tableKey[Entry]{key: key, shape: shape}
 	if shared, exists := sharedTables.Load(identity); exists {
-		if found := shared.(weak.Pointer[table]).Value(); found != nil {
+		if found := shared.(weak.Pointer[table[Entry]]).Value(); found != nil {
 			return found
 		}
 	}
 	point := requireValue(new(edwards25519.Point).SetBytes(key[:]))
-	built := s.buildTable(point.Negate(point))
+	built := buildTable(shape, point.Negate(point), encodeEntry)
 	pointer := weak.Make(built)
 	sharedTables.Store(identity, pointer)
-	runtime.AddCleanup(built, func(identity tableKey) { sharedTables.CompareAndDelete(identity, pointer) }, identity)
+	runtime.AddCleanup(built, func(identity tableKey[Entry]) { sharedTables.CompareAndDelete(identity, pointer) }, identity)
 	return built
 }

@@ -16,9 +16,9 @@ GLOBL fourPLow<>(SB), RODATA|NOPTR, $8
 DATA fourPHigh<>+0(SB)/8, $0x001ffffffffffffc
 GLOBL fourPHigh<>(SB), RODATA|NOPTR, $8
 
-// func multiply(product *[5][8]uint64, a *[5][8]uint64, b *[5][8]uint64)
+// func multiplyIFMA(product *[5][8]uint64, a *[5][8]uint64, b *[5][8]uint64)
 // Requires: AVX, AVX512DQ, AVX512F, AVX512IFMA
-TEXT ·multiply(SB), NOSPLIT, $0-24
+TEXT ·multiplyIFMA(SB), NOSPLIT, $0-24
 	MOVQ             a+8(FP), AX
 	VMOVDQU64        (AX), Z0
 	VMOVDQU64        64(AX), Z1
@@ -155,9 +155,9 @@ TEXT ·multiply(SB), NOSPLIT, $0-24
 	VZEROUPPER
 	RET
 
-// func addSubtract(sum *[5][8]uint64, difference *[5][8]uint64, a *[5][8]uint64, b *[5][8]uint64)
+// func addSubtractIFMA(sum *[5][8]uint64, difference *[5][8]uint64, a *[5][8]uint64, b *[5][8]uint64)
 // Requires: AVX, AVX512F, AVX512IFMA
-TEXT ·addSubtract(SB), NOSPLIT, $0-32
+TEXT ·addSubtractIFMA(SB), NOSPLIT, $0-32
 	MOVQ             a+16(FP), AX
 	VMOVDQU64        (AX), Z0
 	VMOVDQU64        64(AX), Z1
@@ -230,106 +230,106 @@ TEXT ·addSubtract(SB), NOSPLIT, $0-32
 	VZEROUPPER
 	RET
 
-// func loadEntries(entries *[3][5][8]uint64, combs *[8]*[16]uint64, digits *[8]byte, nextDigits *[8]byte)
+// func loadEntriesIFMA(entries *[3][5][8]uint64, combs *[8][][16]uint64, digits *[8]uint16, nextDigits *[8]uint16)
 // Requires: AVX, AVX512BW, AVX512F, AVX512IFMA, AVX512VL, MMX+
-TEXT ·loadEntries(SB), NOSPLIT, $0-32
+TEXT ·loadEntriesIFMA(SB), NOSPLIT, $0-32
 	MOVQ             combs+8(FP), AX
 	MOVQ             digits+16(FP), CX
 	MOVQ             nextDigits+24(FP), DX
-	MOVBQZX          (CX), BX
-	ANDQ             $0x7f, BX
+	MOVWQZX          (CX), BX
+	ANDQ             $0x00007fff, BX
 	SHLQ             $0x07, BX
 	ADDQ             (AX), BX
-	MOVBQZX          (DX), SI
-	ANDQ             $0x7f, SI
-	SHLQ             $0x07, SI
-	ADDQ             (AX), SI
 	VMOVDQU64        (BX), Z0
 	VMOVDQU64        64(BX), Z1
-	PREFETCHT0       (SI)
-	PREFETCHT0       64(SI)
-	MOVBQZX          1(CX), BX
-	ANDQ             $0x7f, BX
+	MOVWQZX          (DX), BX
+	ANDQ             $0x00007fff, BX
 	SHLQ             $0x07, BX
-	ADDQ             8(AX), BX
-	MOVBQZX          1(DX), SI
-	ANDQ             $0x7f, SI
-	SHLQ             $0x07, SI
-	ADDQ             8(AX), SI
-	VMOVDQU64        (BX), Z2
-	VMOVDQU64        64(BX), Z3
-	PREFETCHT0       (SI)
-	PREFETCHT0       64(SI)
-	MOVBQZX          2(CX), BX
-	ANDQ             $0x7f, BX
-	SHLQ             $0x07, BX
-	ADDQ             16(AX), BX
-	MOVBQZX          2(DX), SI
-	ANDQ             $0x7f, SI
-	SHLQ             $0x07, SI
-	ADDQ             16(AX), SI
-	VMOVDQU64        (BX), Z4
-	VMOVDQU64        64(BX), Z5
-	PREFETCHT0       (SI)
-	PREFETCHT0       64(SI)
-	MOVBQZX          3(CX), BX
-	ANDQ             $0x7f, BX
+	ADDQ             (AX), BX
+	PREFETCHT0       (BX)
+	PREFETCHT0       64(BX)
+	MOVWQZX          2(CX), BX
+	ANDQ             $0x00007fff, BX
 	SHLQ             $0x07, BX
 	ADDQ             24(AX), BX
-	MOVBQZX          3(DX), SI
-	ANDQ             $0x7f, SI
-	SHLQ             $0x07, SI
-	ADDQ             24(AX), SI
-	VMOVDQU64        (BX), Z6
-	VMOVDQU64        64(BX), Z7
-	PREFETCHT0       (SI)
-	PREFETCHT0       64(SI)
-	MOVBQZX          4(CX), BX
-	ANDQ             $0x7f, BX
+	VMOVDQU64        (BX), Z2
+	VMOVDQU64        64(BX), Z3
+	MOVWQZX          2(DX), BX
+	ANDQ             $0x00007fff, BX
 	SHLQ             $0x07, BX
-	ADDQ             32(AX), BX
-	MOVBQZX          4(DX), SI
-	ANDQ             $0x7f, SI
-	SHLQ             $0x07, SI
-	ADDQ             32(AX), SI
-	VMOVDQU64        (BX), Z8
-	VMOVDQU64        64(BX), Z9
-	PREFETCHT0       (SI)
-	PREFETCHT0       64(SI)
-	MOVBQZX          5(CX), BX
-	ANDQ             $0x7f, BX
-	SHLQ             $0x07, BX
-	ADDQ             40(AX), BX
-	MOVBQZX          5(DX), SI
-	ANDQ             $0x7f, SI
-	SHLQ             $0x07, SI
-	ADDQ             40(AX), SI
-	VMOVDQU64        (BX), Z10
-	VMOVDQU64        64(BX), Z11
-	PREFETCHT0       (SI)
-	PREFETCHT0       64(SI)
-	MOVBQZX          6(CX), BX
-	ANDQ             $0x7f, BX
+	ADDQ             24(AX), BX
+	PREFETCHT0       (BX)
+	PREFETCHT0       64(BX)
+	MOVWQZX          4(CX), BX
+	ANDQ             $0x00007fff, BX
 	SHLQ             $0x07, BX
 	ADDQ             48(AX), BX
-	MOVBQZX          6(DX), SI
-	ANDQ             $0x7f, SI
-	SHLQ             $0x07, SI
-	ADDQ             48(AX), SI
+	VMOVDQU64        (BX), Z4
+	VMOVDQU64        64(BX), Z5
+	MOVWQZX          4(DX), BX
+	ANDQ             $0x00007fff, BX
+	SHLQ             $0x07, BX
+	ADDQ             48(AX), BX
+	PREFETCHT0       (BX)
+	PREFETCHT0       64(BX)
+	MOVWQZX          6(CX), BX
+	ANDQ             $0x00007fff, BX
+	SHLQ             $0x07, BX
+	ADDQ             72(AX), BX
+	VMOVDQU64        (BX), Z6
+	VMOVDQU64        64(BX), Z7
+	MOVWQZX          6(DX), BX
+	ANDQ             $0x00007fff, BX
+	SHLQ             $0x07, BX
+	ADDQ             72(AX), BX
+	PREFETCHT0       (BX)
+	PREFETCHT0       64(BX)
+	MOVWQZX          8(CX), BX
+	ANDQ             $0x00007fff, BX
+	SHLQ             $0x07, BX
+	ADDQ             96(AX), BX
+	VMOVDQU64        (BX), Z8
+	VMOVDQU64        64(BX), Z9
+	MOVWQZX          8(DX), BX
+	ANDQ             $0x00007fff, BX
+	SHLQ             $0x07, BX
+	ADDQ             96(AX), BX
+	PREFETCHT0       (BX)
+	PREFETCHT0       64(BX)
+	MOVWQZX          10(CX), BX
+	ANDQ             $0x00007fff, BX
+	SHLQ             $0x07, BX
+	ADDQ             120(AX), BX
+	VMOVDQU64        (BX), Z10
+	VMOVDQU64        64(BX), Z11
+	MOVWQZX          10(DX), BX
+	ANDQ             $0x00007fff, BX
+	SHLQ             $0x07, BX
+	ADDQ             120(AX), BX
+	PREFETCHT0       (BX)
+	PREFETCHT0       64(BX)
+	MOVWQZX          12(CX), BX
+	ANDQ             $0x00007fff, BX
+	SHLQ             $0x07, BX
+	ADDQ             144(AX), BX
 	VMOVDQU64        (BX), Z12
 	VMOVDQU64        64(BX), Z13
-	PREFETCHT0       (SI)
-	PREFETCHT0       64(SI)
-	MOVBQZX          7(CX), BX
-	ANDQ             $0x7f, BX
+	MOVWQZX          12(DX), BX
+	ANDQ             $0x00007fff, BX
 	SHLQ             $0x07, BX
-	ADDQ             56(AX), BX
-	MOVBQZX          7(DX), DX
-	ANDQ             $0x7f, DX
-	SHLQ             $0x07, DX
-	ADDQ             56(AX), DX
+	ADDQ             144(AX), BX
+	PREFETCHT0       (BX)
+	PREFETCHT0       64(BX)
+	MOVWQZX          14(CX), BX
+	ANDQ             $0x00007fff, BX
+	SHLQ             $0x07, BX
+	ADDQ             168(AX), BX
 	VMOVDQU64        (BX), Z14
 	VMOVDQU64        64(BX), Z15
+	MOVWQZX          14(DX), DX
+	ANDQ             $0x00007fff, DX
+	SHLQ             $0x07, DX
+	ADDQ             168(AX), DX
 	PREFETCHT0       (DX)
 	PREFETCHT0       64(DX)
 	VPUNPCKLQDQ      Z2, Z0, Z16
@@ -382,8 +382,8 @@ TEXT ·loadEntries(SB), NOSPLIT, $0-32
 	VSHUFI64X2       $0xdd, Z9, Z1, Z1
 	VPXORQ           Z17, Z17, Z17
 	MOVQ             entries+0(FP), AX
-	VMOVQ            (CX), X1
-	VPMOVB2M         X1, K1
+	VMOVDQU          (CX), X1
+	VPMOVW2M         X1, K1
 	VPADDQ.BCST      fourPLow<>+0(SB), Z17, Z1
 	VPSUBQ           Z11, Z1, Z1
 	VPADDQ.BCST      fourPHigh<>+0(SB), Z17, Z9
@@ -454,5 +454,569 @@ TEXT ·loadEntries(SB), NOSPLIT, $0-32
 	VMOVDQU64        Z2, 768(AX)
 	VMOVDQU64        Z4, 832(AX)
 	VMOVDQU64        Z3, 896(AX)
+	VZEROUPPER
+	RET
+
+DATA halfMasks<>+0(SB)/8, $0x0000000003ffffff
+DATA halfMasks<>+8(SB)/8, $0x0000000001ffffff
+GLOBL halfMasks<>(SB), RODATA|NOPTR, $16
+
+DATA twoPHalves<>+0(SB)/8, $0x0000000007ffffda
+DATA twoPHalves<>+8(SB)/8, $0x0000000003fffffe
+DATA twoPHalves<>+16(SB)/8, $0x0000000007fffffe
+GLOBL twoPHalves<>(SB), RODATA|NOPTR, $24
+
+DATA twoPLimbs<>+0(SB)/8, $0x000fffffffffffda
+DATA twoPLimbs<>+8(SB)/8, $0x000ffffffffffffe
+GLOBL twoPLimbs<>(SB), RODATA|NOPTR, $16
+
+// func multiplyAVX2(product *[10][4]uint64, a *[10][4]uint64, b *[10][4]uint64)
+// Requires: AVX, AVX2
+TEXT ·multiplyAVX2(SB), NOSPLIT, $352-24
+	MOVQ         a+8(FP), AX
+	MOVQ         b+16(FP), CX
+	LEAQ         31(SP), DX
+	ANDQ         $-32, DX
+	VPBROADCASTQ nineteen<>+0(SB), Y0
+	VPMULUDQ     32(CX), Y0, Y1
+	VMOVDQU      Y1, 32(DX)
+	VPMULUDQ     64(CX), Y0, Y1
+	VMOVDQU      Y1, 64(DX)
+	VPMULUDQ     96(CX), Y0, Y1
+	VMOVDQU      Y1, 96(DX)
+	VPMULUDQ     128(CX), Y0, Y1
+	VMOVDQU      Y1, 128(DX)
+	VPMULUDQ     160(CX), Y0, Y1
+	VMOVDQU      Y1, 160(DX)
+	VPMULUDQ     192(CX), Y0, Y1
+	VMOVDQU      Y1, 192(DX)
+	VPMULUDQ     224(CX), Y0, Y1
+	VMOVDQU      Y1, 224(DX)
+	VPMULUDQ     256(CX), Y0, Y1
+	VMOVDQU      Y1, 256(DX)
+	VPMULUDQ     288(CX), Y0, Y0
+	VMOVDQU      Y0, 288(DX)
+	VMOVDQU      (AX), Y0
+	VPMULUDQ     (CX), Y0, Y1
+	VPMULUDQ     32(CX), Y0, Y2
+	VPMULUDQ     64(CX), Y0, Y3
+	VPMULUDQ     96(CX), Y0, Y4
+	VPMULUDQ     128(CX), Y0, Y5
+	VPMULUDQ     160(CX), Y0, Y6
+	VPMULUDQ     192(CX), Y0, Y7
+	VPMULUDQ     224(CX), Y0, Y8
+	VPMULUDQ     256(CX), Y0, Y9
+	VPMULUDQ     288(CX), Y0, Y0
+	VMOVDQU      32(AX), Y10
+	VPADDQ       Y10, Y10, Y11
+	VPMULUDQ     (CX), Y10, Y12
+	VPADDQ       Y12, Y2, Y2
+	VPMULUDQ     32(CX), Y11, Y12
+	VPADDQ       Y12, Y3, Y3
+	VPMULUDQ     64(CX), Y10, Y12
+	VPADDQ       Y12, Y4, Y4
+	VPMULUDQ     96(CX), Y11, Y12
+	VPADDQ       Y12, Y5, Y5
+	VPMULUDQ     128(CX), Y10, Y12
+	VPADDQ       Y12, Y6, Y6
+	VPMULUDQ     160(CX), Y11, Y12
+	VPADDQ       Y12, Y7, Y7
+	VPMULUDQ     192(CX), Y10, Y12
+	VPADDQ       Y12, Y8, Y8
+	VPMULUDQ     224(CX), Y11, Y12
+	VPADDQ       Y12, Y9, Y9
+	VPMULUDQ     256(CX), Y10, Y10
+	VPADDQ       Y10, Y0, Y0
+	VPMULUDQ     288(DX), Y11, Y10
+	VPADDQ       Y10, Y1, Y1
+	VMOVDQU      64(AX), Y10
+	VPMULUDQ     (CX), Y10, Y11
+	VPADDQ       Y11, Y3, Y3
+	VPMULUDQ     32(CX), Y10, Y11
+	VPADDQ       Y11, Y4, Y4
+	VPMULUDQ     64(CX), Y10, Y11
+	VPADDQ       Y11, Y5, Y5
+	VPMULUDQ     96(CX), Y10, Y11
+	VPADDQ       Y11, Y6, Y6
+	VPMULUDQ     128(CX), Y10, Y11
+	VPADDQ       Y11, Y7, Y7
+	VPMULUDQ     160(CX), Y10, Y11
+	VPADDQ       Y11, Y8, Y8
+	VPMULUDQ     192(CX), Y10, Y11
+	VPADDQ       Y11, Y9, Y9
+	VPMULUDQ     224(CX), Y10, Y11
+	VPADDQ       Y11, Y0, Y0
+	VPMULUDQ     256(DX), Y10, Y11
+	VPADDQ       Y11, Y1, Y1
+	VPMULUDQ     288(DX), Y10, Y10
+	VPADDQ       Y10, Y2, Y2
+	VMOVDQU      96(AX), Y10
+	VPADDQ       Y10, Y10, Y11
+	VPMULUDQ     (CX), Y10, Y12
+	VPADDQ       Y12, Y4, Y4
+	VPMULUDQ     32(CX), Y11, Y12
+	VPADDQ       Y12, Y5, Y5
+	VPMULUDQ     64(CX), Y10, Y12
+	VPADDQ       Y12, Y6, Y6
+	VPMULUDQ     96(CX), Y11, Y12
+	VPADDQ       Y12, Y7, Y7
+	VPMULUDQ     128(CX), Y10, Y12
+	VPADDQ       Y12, Y8, Y8
+	VPMULUDQ     160(CX), Y11, Y12
+	VPADDQ       Y12, Y9, Y9
+	VPMULUDQ     192(CX), Y10, Y12
+	VPADDQ       Y12, Y0, Y0
+	VPMULUDQ     224(DX), Y11, Y12
+	VPADDQ       Y12, Y1, Y1
+	VPMULUDQ     256(DX), Y10, Y10
+	VPADDQ       Y10, Y2, Y2
+	VPMULUDQ     288(DX), Y11, Y10
+	VPADDQ       Y10, Y3, Y3
+	VMOVDQU      128(AX), Y10
+	VPMULUDQ     (CX), Y10, Y11
+	VPADDQ       Y11, Y5, Y5
+	VPMULUDQ     32(CX), Y10, Y11
+	VPADDQ       Y11, Y6, Y6
+	VPMULUDQ     64(CX), Y10, Y11
+	VPADDQ       Y11, Y7, Y7
+	VPMULUDQ     96(CX), Y10, Y11
+	VPADDQ       Y11, Y8, Y8
+	VPMULUDQ     128(CX), Y10, Y11
+	VPADDQ       Y11, Y9, Y9
+	VPMULUDQ     160(CX), Y10, Y11
+	VPADDQ       Y11, Y0, Y0
+	VPMULUDQ     192(DX), Y10, Y11
+	VPADDQ       Y11, Y1, Y1
+	VPMULUDQ     224(DX), Y10, Y11
+	VPADDQ       Y11, Y2, Y2
+	VPMULUDQ     256(DX), Y10, Y11
+	VPADDQ       Y11, Y3, Y3
+	VPMULUDQ     288(DX), Y10, Y10
+	VPADDQ       Y10, Y4, Y4
+	VMOVDQU      160(AX), Y10
+	VPADDQ       Y10, Y10, Y11
+	VPMULUDQ     (CX), Y10, Y12
+	VPADDQ       Y12, Y6, Y6
+	VPMULUDQ     32(CX), Y11, Y12
+	VPADDQ       Y12, Y7, Y7
+	VPMULUDQ     64(CX), Y10, Y12
+	VPADDQ       Y12, Y8, Y8
+	VPMULUDQ     96(CX), Y11, Y12
+	VPADDQ       Y12, Y9, Y9
+	VPMULUDQ     128(CX), Y10, Y12
+	VPADDQ       Y12, Y0, Y0
+	VPMULUDQ     160(DX), Y11, Y12
+	VPADDQ       Y12, Y1, Y1
+	VPMULUDQ     192(DX), Y10, Y12
+	VPADDQ       Y12, Y2, Y2
+	VPMULUDQ     224(DX), Y11, Y12
+	VPADDQ       Y12, Y3, Y3
+	VPMULUDQ     256(DX), Y10, Y10
+	VPADDQ       Y10, Y4, Y4
+	VPMULUDQ     288(DX), Y11, Y10
+	VPADDQ       Y10, Y5, Y5
+	VMOVDQU      192(AX), Y10
+	VPMULUDQ     (CX), Y10, Y11
+	VPADDQ       Y11, Y7, Y7
+	VPMULUDQ     32(CX), Y10, Y11
+	VPADDQ       Y11, Y8, Y8
+	VPMULUDQ     64(CX), Y10, Y11
+	VPADDQ       Y11, Y9, Y9
+	VPMULUDQ     96(CX), Y10, Y11
+	VPADDQ       Y11, Y0, Y0
+	VPMULUDQ     128(DX), Y10, Y11
+	VPADDQ       Y11, Y1, Y1
+	VPMULUDQ     160(DX), Y10, Y11
+	VPADDQ       Y11, Y2, Y2
+	VPMULUDQ     192(DX), Y10, Y11
+	VPADDQ       Y11, Y3, Y3
+	VPMULUDQ     224(DX), Y10, Y11
+	VPADDQ       Y11, Y4, Y4
+	VPMULUDQ     256(DX), Y10, Y11
+	VPADDQ       Y11, Y5, Y5
+	VPMULUDQ     288(DX), Y10, Y10
+	VPADDQ       Y10, Y6, Y6
+	VMOVDQU      224(AX), Y10
+	VPADDQ       Y10, Y10, Y11
+	VPMULUDQ     (CX), Y10, Y12
+	VPADDQ       Y12, Y8, Y8
+	VPMULUDQ     32(CX), Y11, Y12
+	VPADDQ       Y12, Y9, Y9
+	VPMULUDQ     64(CX), Y10, Y12
+	VPADDQ       Y12, Y0, Y0
+	VPMULUDQ     96(DX), Y11, Y12
+	VPADDQ       Y12, Y1, Y1
+	VPMULUDQ     128(DX), Y10, Y12
+	VPADDQ       Y12, Y2, Y2
+	VPMULUDQ     160(DX), Y11, Y12
+	VPADDQ       Y12, Y3, Y3
+	VPMULUDQ     192(DX), Y10, Y12
+	VPADDQ       Y12, Y4, Y4
+	VPMULUDQ     224(DX), Y11, Y12
+	VPADDQ       Y12, Y5, Y5
+	VPMULUDQ     256(DX), Y10, Y10
+	VPADDQ       Y10, Y6, Y6
+	VPMULUDQ     288(DX), Y11, Y10
+	VPADDQ       Y10, Y7, Y7
+	VMOVDQU      256(AX), Y10
+	VPMULUDQ     (CX), Y10, Y11
+	VPADDQ       Y11, Y9, Y9
+	VPMULUDQ     32(CX), Y10, Y11
+	VPADDQ       Y11, Y0, Y0
+	VPMULUDQ     64(DX), Y10, Y11
+	VPADDQ       Y11, Y1, Y1
+	VPMULUDQ     96(DX), Y10, Y11
+	VPADDQ       Y11, Y2, Y2
+	VPMULUDQ     128(DX), Y10, Y11
+	VPADDQ       Y11, Y3, Y3
+	VPMULUDQ     160(DX), Y10, Y11
+	VPADDQ       Y11, Y4, Y4
+	VPMULUDQ     192(DX), Y10, Y11
+	VPADDQ       Y11, Y5, Y5
+	VPMULUDQ     224(DX), Y10, Y11
+	VPADDQ       Y11, Y6, Y6
+	VPMULUDQ     256(DX), Y10, Y11
+	VPADDQ       Y11, Y7, Y7
+	VPMULUDQ     288(DX), Y10, Y10
+	VPADDQ       Y10, Y8, Y8
+	VMOVDQU      288(AX), Y10
+	VPADDQ       Y10, Y10, Y11
+	VPMULUDQ     (CX), Y10, Y12
+	VPADDQ       Y12, Y0, Y0
+	VPMULUDQ     32(DX), Y11, Y12
+	VPADDQ       Y12, Y1, Y1
+	VPMULUDQ     64(DX), Y10, Y12
+	VPADDQ       Y12, Y2, Y2
+	VPMULUDQ     96(DX), Y11, Y12
+	VPADDQ       Y12, Y3, Y3
+	VPMULUDQ     128(DX), Y10, Y12
+	VPADDQ       Y12, Y4, Y4
+	VPMULUDQ     160(DX), Y11, Y12
+	VPADDQ       Y12, Y5, Y5
+	VPMULUDQ     192(DX), Y10, Y12
+	VPADDQ       Y12, Y6, Y6
+	VPMULUDQ     224(DX), Y11, Y12
+	VPADDQ       Y12, Y7, Y7
+	VPMULUDQ     256(DX), Y10, Y10
+	VPADDQ       Y10, Y8, Y8
+	VPMULUDQ     288(DX), Y11, Y10
+	VPADDQ       Y10, Y9, Y9
+	VPBROADCASTQ halfMasks<>+0(SB), Y10
+	VPBROADCASTQ halfMasks<>+8(SB), Y11
+	VPSRLQ       $0x1a, Y1, Y12
+	VPAND        Y10, Y1, Y1
+	VPADDQ       Y12, Y2, Y2
+	VPSRLQ       $0x1a, Y5, Y12
+	VPAND        Y10, Y5, Y5
+	VPADDQ       Y12, Y6, Y6
+	VPSRLQ       $0x19, Y2, Y12
+	VPAND        Y11, Y2, Y2
+	VPADDQ       Y12, Y3, Y3
+	VPSRLQ       $0x19, Y6, Y12
+	VPAND        Y11, Y6, Y6
+	VPADDQ       Y12, Y7, Y7
+	VPSRLQ       $0x1a, Y3, Y12
+	VPAND        Y10, Y3, Y3
+	VPADDQ       Y12, Y4, Y4
+	VPSRLQ       $0x1a, Y7, Y12
+	VPAND        Y10, Y7, Y7
+	VPADDQ       Y12, Y8, Y8
+	VPSRLQ       $0x19, Y4, Y12
+	VPAND        Y11, Y4, Y4
+	VPADDQ       Y12, Y5, Y5
+	VPSRLQ       $0x19, Y8, Y12
+	VPAND        Y11, Y8, Y8
+	VPADDQ       Y12, Y9, Y9
+	VPSRLQ       $0x1a, Y5, Y12
+	VPAND        Y10, Y5, Y5
+	VPADDQ       Y12, Y6, Y6
+	VPSRLQ       $0x1a, Y9, Y12
+	VPAND        Y10, Y9, Y9
+	VPADDQ       Y12, Y0, Y0
+	VPSRLQ       $0x19, Y0, Y12
+	VPAND        Y11, Y0, Y0
+	VPADDQ       Y12, Y1, Y1
+	VPSLLQ       $0x01, Y12, Y12
+	VPADDQ       Y12, Y1, Y1
+	VPSLLQ       $0x03, Y12, Y12
+	VPADDQ       Y12, Y1, Y1
+	VPSRLQ       $0x1a, Y1, Y11
+	VPAND        Y10, Y1, Y1
+	VPADDQ       Y11, Y2, Y2
+	MOVQ         product+0(FP), AX
+	VMOVDQU      Y1, (AX)
+	VMOVDQU      Y2, 32(AX)
+	VMOVDQU      Y3, 64(AX)
+	VMOVDQU      Y4, 96(AX)
+	VMOVDQU      Y5, 128(AX)
+	VMOVDQU      Y6, 160(AX)
+	VMOVDQU      Y7, 192(AX)
+	VMOVDQU      Y8, 224(AX)
+	VMOVDQU      Y9, 256(AX)
+	VMOVDQU      Y0, 288(AX)
+	VZEROUPPER
+	RET
+
+// func addSubtractAVX2(sum *[10][4]uint64, difference *[10][4]uint64, a *[10][4]uint64, b *[10][4]uint64)
+// Requires: AVX, AVX2
+TEXT ·addSubtractAVX2(SB), NOSPLIT, $0-32
+	MOVQ         sum+0(FP), AX
+	MOVQ         difference+8(FP), CX
+	MOVQ         a+16(FP), DX
+	MOVQ         b+24(FP), BX
+	VPBROADCASTQ twoPHalves<>+0(SB), Y0
+	VPBROADCASTQ twoPHalves<>+8(SB), Y1
+	VPBROADCASTQ twoPHalves<>+16(SB), Y2
+	VMOVDQU      (DX), Y3
+	VPADDQ       Y0, Y3, Y0
+	VPADDQ       (BX), Y3, Y3
+	VPSUBQ       (BX), Y0, Y0
+	VMOVDQU      Y3, (AX)
+	VMOVDQU      Y0, (CX)
+	VMOVDQU      32(DX), Y0
+	VPADDQ       Y1, Y0, Y3
+	VPADDQ       32(BX), Y0, Y0
+	VPSUBQ       32(BX), Y3, Y3
+	VMOVDQU      Y0, 32(AX)
+	VMOVDQU      Y3, 32(CX)
+	VMOVDQU      64(DX), Y0
+	VPADDQ       Y2, Y0, Y3
+	VPADDQ       64(BX), Y0, Y0
+	VPSUBQ       64(BX), Y3, Y3
+	VMOVDQU      Y0, 64(AX)
+	VMOVDQU      Y3, 64(CX)
+	VMOVDQU      96(DX), Y0
+	VPADDQ       Y1, Y0, Y3
+	VPADDQ       96(BX), Y0, Y0
+	VPSUBQ       96(BX), Y3, Y3
+	VMOVDQU      Y0, 96(AX)
+	VMOVDQU      Y3, 96(CX)
+	VMOVDQU      128(DX), Y0
+	VPADDQ       Y2, Y0, Y3
+	VPADDQ       128(BX), Y0, Y0
+	VPSUBQ       128(BX), Y3, Y3
+	VMOVDQU      Y0, 128(AX)
+	VMOVDQU      Y3, 128(CX)
+	VMOVDQU      160(DX), Y0
+	VPADDQ       Y1, Y0, Y3
+	VPADDQ       160(BX), Y0, Y0
+	VPSUBQ       160(BX), Y3, Y3
+	VMOVDQU      Y0, 160(AX)
+	VMOVDQU      Y3, 160(CX)
+	VMOVDQU      192(DX), Y0
+	VPADDQ       Y2, Y0, Y3
+	VPADDQ       192(BX), Y0, Y0
+	VPSUBQ       192(BX), Y3, Y3
+	VMOVDQU      Y0, 192(AX)
+	VMOVDQU      Y3, 192(CX)
+	VMOVDQU      224(DX), Y0
+	VPADDQ       Y1, Y0, Y3
+	VPADDQ       224(BX), Y0, Y0
+	VPSUBQ       224(BX), Y3, Y3
+	VMOVDQU      Y0, 224(AX)
+	VMOVDQU      Y3, 224(CX)
+	VMOVDQU      256(DX), Y0
+	VPADDQ       Y2, Y0, Y2
+	VPADDQ       256(BX), Y0, Y0
+	VPSUBQ       256(BX), Y2, Y2
+	VMOVDQU      Y0, 256(AX)
+	VMOVDQU      Y2, 256(CX)
+	VMOVDQU      288(DX), Y0
+	VPADDQ       Y1, Y0, Y1
+	VPADDQ       288(BX), Y0, Y0
+	VPSUBQ       288(BX), Y1, Y1
+	VMOVDQU      Y0, 288(AX)
+	VMOVDQU      Y1, 288(CX)
+	VZEROUPPER
+	RET
+
+// func loadEntriesAVX2(entries *[3][10][4]uint64, combs *[8][][16]uint64, digits *[8]uint16, nextDigits *[8]uint16)
+// Requires: AVX, AVX2, MMX+
+TEXT ·loadEntriesAVX2(SB), NOSPLIT, $0-32
+	MOVQ           combs+8(FP), AX
+	MOVQ           digits+16(FP), CX
+	MOVQ           nextDigits+24(FP), DX
+	MOVQ           entries+0(FP), BX
+	MOVWQZX        (CX), SI
+	ANDQ           $0x00007fff, SI
+	SHLQ           $0x07, SI
+	ADDQ           (AX), SI
+	MOVWQZX        (DX), DI
+	ANDQ           $0x00007fff, DI
+	SHLQ           $0x07, DI
+	ADDQ           (AX), DI
+	PREFETCHT0     (DI)
+	PREFETCHT0     64(DI)
+	MOVWQZX        2(CX), DI
+	ANDQ           $0x00007fff, DI
+	SHLQ           $0x07, DI
+	ADDQ           24(AX), DI
+	MOVWQZX        2(DX), R8
+	ANDQ           $0x00007fff, R8
+	SHLQ           $0x07, R8
+	ADDQ           24(AX), R8
+	PREFETCHT0     (R8)
+	PREFETCHT0     64(R8)
+	MOVWQZX        4(CX), R8
+	ANDQ           $0x00007fff, R8
+	SHLQ           $0x07, R8
+	ADDQ           48(AX), R8
+	MOVWQZX        4(DX), R9
+	ANDQ           $0x00007fff, R9
+	SHLQ           $0x07, R9
+	ADDQ           48(AX), R9
+	PREFETCHT0     (R9)
+	PREFETCHT0     64(R9)
+	MOVWQZX        6(CX), R9
+	ANDQ           $0x00007fff, R9
+	SHLQ           $0x07, R9
+	ADDQ           72(AX), R9
+	MOVWQZX        6(DX), DX
+	ANDQ           $0x00007fff, DX
+	SHLQ           $0x07, DX
+	ADDQ           72(AX), DX
+	PREFETCHT0     (DX)
+	PREFETCHT0     64(DX)
+	VPBROADCASTQ   halfMasks<>+0(SB), Y1
+	VPMOVSXWQ      (CX), Y0
+	VBROADCASTI128 (SI), Y2
+	VINSERTI128    $0x01, (R8), Y2, Y2
+	VBROADCASTI128 (DI), Y3
+	VINSERTI128    $0x01, (R9), Y3, Y3
+	VPUNPCKLQDQ    Y3, Y2, Y4
+	VPUNPCKHQDQ    Y3, Y2, Y2
+	VBROADCASTI128 40(SI), Y3
+	VINSERTI128    $0x01, 40(R8), Y3, Y3
+	VBROADCASTI128 40(DI), Y5
+	VINSERTI128    $0x01, 40(R9), Y5, Y5
+	VPUNPCKLQDQ    Y5, Y3, Y6
+	VPUNPCKHQDQ    Y5, Y3, Y3
+	VBROADCASTI128 80(SI), Y5
+	VINSERTI128    $0x01, 80(R8), Y5, Y5
+	VBROADCASTI128 80(DI), Y7
+	VINSERTI128    $0x01, 80(R9), Y7, Y7
+	VPUNPCKLQDQ    Y7, Y5, Y8
+	VPUNPCKHQDQ    Y7, Y5, Y5
+	VPBROADCASTQ   twoPLimbs<>+0(SB), Y7
+	VPSUBQ         Y8, Y7, Y7
+	VBLENDVPD      Y0, Y6, Y4, Y9
+	VPSRLQ         $0x1a, Y9, Y10
+	VPAND          Y1, Y9, Y9
+	VMOVDQU        Y9, (BX)
+	VMOVDQU        Y10, 32(BX)
+	VBLENDVPD      Y0, Y4, Y6, Y4
+	VPSRLQ         $0x1a, Y4, Y6
+	VPAND          Y1, Y4, Y4
+	VMOVDQU        Y4, 320(BX)
+	VMOVDQU        Y6, 352(BX)
+	VBLENDVPD      Y0, Y7, Y8, Y4
+	VPSRLQ         $0x1a, Y4, Y6
+	VPAND          Y1, Y4, Y4
+	VMOVDQU        Y4, 640(BX)
+	VMOVDQU        Y6, 672(BX)
+	VPBROADCASTQ   twoPLimbs<>+8(SB), Y4
+	VPSUBQ         Y5, Y4, Y4
+	VBLENDVPD      Y0, Y3, Y2, Y6
+	VPSRLQ         $0x1a, Y6, Y7
+	VPAND          Y1, Y6, Y6
+	VMOVDQU        Y6, 64(BX)
+	VMOVDQU        Y7, 96(BX)
+	VBLENDVPD      Y0, Y2, Y3, Y2
+	VPSRLQ         $0x1a, Y2, Y3
+	VPAND          Y1, Y2, Y2
+	VMOVDQU        Y2, 384(BX)
+	VMOVDQU        Y3, 416(BX)
+	VBLENDVPD      Y0, Y4, Y5, Y2
+	VPSRLQ         $0x1a, Y2, Y3
+	VPAND          Y1, Y2, Y2
+	VMOVDQU        Y2, 704(BX)
+	VMOVDQU        Y3, 736(BX)
+	VBROADCASTI128 16(SI), Y2
+	VINSERTI128    $0x01, 16(R8), Y2, Y2
+	VBROADCASTI128 16(DI), Y3
+	VINSERTI128    $0x01, 16(R9), Y3, Y3
+	VPUNPCKLQDQ    Y3, Y2, Y4
+	VPUNPCKHQDQ    Y3, Y2, Y2
+	VBROADCASTI128 56(SI), Y3
+	VINSERTI128    $0x01, 56(R8), Y3, Y3
+	VBROADCASTI128 56(DI), Y5
+	VINSERTI128    $0x01, 56(R9), Y5, Y5
+	VPUNPCKLQDQ    Y5, Y3, Y6
+	VPUNPCKHQDQ    Y5, Y3, Y3
+	VBROADCASTI128 96(SI), Y5
+	VINSERTI128    $0x01, 96(R8), Y5, Y5
+	VBROADCASTI128 96(DI), Y7
+	VINSERTI128    $0x01, 96(R9), Y7, Y7
+	VPUNPCKLQDQ    Y7, Y5, Y8
+	VPUNPCKHQDQ    Y7, Y5, Y5
+	VPBROADCASTQ   twoPLimbs<>+8(SB), Y7
+	VPSUBQ         Y8, Y7, Y7
+	VBLENDVPD      Y0, Y6, Y4, Y9
+	VPSRLQ         $0x1a, Y9, Y10
+	VPAND          Y1, Y9, Y9
+	VMOVDQU        Y9, 128(BX)
+	VMOVDQU        Y10, 160(BX)
+	VBLENDVPD      Y0, Y4, Y6, Y4
+	VPSRLQ         $0x1a, Y4, Y6
+	VPAND          Y1, Y4, Y4
+	VMOVDQU        Y4, 448(BX)
+	VMOVDQU        Y6, 480(BX)
+	VBLENDVPD      Y0, Y7, Y8, Y4
+	VPSRLQ         $0x1a, Y4, Y6
+	VPAND          Y1, Y4, Y4
+	VMOVDQU        Y4, 768(BX)
+	VMOVDQU        Y6, 800(BX)
+	VPBROADCASTQ   twoPLimbs<>+8(SB), Y4
+	VPSUBQ         Y5, Y4, Y4
+	VBLENDVPD      Y0, Y3, Y2, Y6
+	VPSRLQ         $0x1a, Y6, Y7
+	VPAND          Y1, Y6, Y6
+	VMOVDQU        Y6, 192(BX)
+	VMOVDQU        Y7, 224(BX)
+	VBLENDVPD      Y0, Y2, Y3, Y2
+	VPSRLQ         $0x1a, Y2, Y3
+	VPAND          Y1, Y2, Y2
+	VMOVDQU        Y2, 512(BX)
+	VMOVDQU        Y3, 544(BX)
+	VBLENDVPD      Y0, Y4, Y5, Y2
+	VPSRLQ         $0x1a, Y2, Y3
+	VPAND          Y1, Y2, Y2
+	VMOVDQU        Y2, 832(BX)
+	VMOVDQU        Y3, 864(BX)
+	VBROADCASTI128 32(SI), Y2
+	VINSERTI128    $0x01, 32(R8), Y2, Y2
+	VBROADCASTI128 32(DI), Y3
+	VINSERTI128    $0x01, 32(R9), Y3, Y3
+	VPUNPCKLQDQ    Y3, Y2, Y4
+	VPUNPCKHQDQ    Y3, Y2, Y2
+	VBROADCASTI128 72(SI), Y2
+	VINSERTI128    $0x01, 72(R8), Y2, Y2
+	VBROADCASTI128 72(DI), Y3
+	VINSERTI128    $0x01, 72(R9), Y3, Y3
+	VPUNPCKLQDQ    Y3, Y2, Y5
+	VPUNPCKHQDQ    Y3, Y2, Y2
+	VBROADCASTI128 112(SI), Y2
+	VINSERTI128    $0x01, 112(R8), Y2, Y2
+	VBROADCASTI128 112(DI), Y3
+	VINSERTI128    $0x01, 112(R9), Y3, Y3
+	VPUNPCKLQDQ    Y3, Y2, Y6
+	VPUNPCKHQDQ    Y3, Y2, Y2
+	VPBROADCASTQ   twoPLimbs<>+8(SB), Y2
+	VPSUBQ         Y6, Y2, Y2
+	VBLENDVPD      Y0, Y5, Y4, Y3
+	VPSRLQ         $0x1a, Y3, Y7
+	VPAND          Y1, Y3, Y3
+	VMOVDQU        Y3, 256(BX)
+	VMOVDQU        Y7, 288(BX)
+	VBLENDVPD      Y0, Y4, Y5, Y3
+	VPSRLQ         $0x1a, Y3, Y4
+	VPAND          Y1, Y3, Y3
+	VMOVDQU        Y3, 576(BX)
+	VMOVDQU        Y4, 608(BX)
+	VBLENDVPD      Y0, Y2, Y6, Y0
+	VPSRLQ         $0x1a, Y0, Y2
+	VPAND          Y1, Y0, Y0
+	VMOVDQU        Y0, 896(BX)
+	VMOVDQU        Y2, 928(BX)
 	VZEROUPPER
 	RET

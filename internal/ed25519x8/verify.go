@@ -1,15 +1,12 @@
-// Package ed25519x8 verifies Ed25519 signatures by long-lived keys, eight at a time, with the AVX-512 IFMA
-// instructions. Each signature has its own lane and its own verdict, and no step is randomized.
+// Package ed25519x8 verifies Ed25519 signatures by long-lived keys: eight at a time with AVX-512 IFMA, four with AVX2,
+// and one on other processors. Each signature has its own verdict, and no step is randomized.
 //
 // It computes [S]B - [k]A from precomputed tables and compares the result with R. All inputs are public,
 // so it runs in variable time. journal/signature-checks.md has the measurements and the alternatives.
 package ed25519x8
 
 import (
-	"bytes"
 	"crypto/sha512"
-	"sync"
-	"unsafe"
 
 	"filippo.io/edwards25519"
 )
@@ -17,25 +14,26 @@ import (
 // keyTablesSize bounds the tables of up to 2,048 keys: 32 KiB each for 128 keys, and 4 KiB each for 1,024.
 const keyTablesSize = 4 << 20
 
+var baseShape = newCombShape(8)
+
 // Verifier verifies signatures by a fixed list of keys. It is safe for concurrent use.
 type Verifier struct {
-	keys  [][32]byte
-	shape combShape
-	// negatedTables[i] returns the table of -keys[i], which its first call finds or builds.
-	negatedTables []func() *table
+	keys          [][32]byte
+	computePoints func([]projectivePoint, []equation)
 }
 
 // NewVerifier returns a verifier for keys, each of which the caller has checked to be a point of prime order.
-func NewVerifier(keys [][32]byte) *Verifier {
-	shape := newCombShape(maxRowCount)
-	for shape.rowCount > minRowCount && len(keys)*combCount*shape.getEntryCount()*int(unsafe.Sizeof(entry{})) > keyTablesSize {
+// It finds or builds the table of a key on that key's first use.
+func NewVerifier(backend Backend, keys [][32]byte) *Verifier {
+	return &Verifier{keys: keys, computePoints: backend.newPointFunction(keys, selectKeyShape(len(keys)))}
+}
+
+func selectKeyShape(keyCount int) combShape {
+	shape := newCombShape(8)
+	for shape.rowCount > minRowCount && keyCount*combCount*shape.getEntryCount()*entrySize > keyTablesSize {
 		shape = newCombShape(shape.rowCount - 1)
 	}
-	verifier := &Verifier{keys: keys, shape: shape}
-	for index := range keys {
-		verifier.negatedTables = append(verifier.negatedTables, sync.OnceValue(func() *table { return shape.getNegatedTable(keys[index]) }))
-	}
-	return verifier
+	return shape
 }
 
 // Check is one signature to verify.
@@ -45,52 +43,42 @@ type Check struct {
 	Signature *[64]byte
 }
 
-var (
-	baseShape    = newCombShape(maxRowCount)
-	getBaseTable = sync.OnceValue(func() *table { return baseShape.buildTable(edwards25519.NewGeneratorPoint()) })
-	accumulators = sync.Pool{New: func() any { return new(accumulator) }}
-)
+func (c *Check) getEncodedR() *[32]byte { return (*[32]byte)(c.Signature[:32]) }
 
-// newTerms returns the terms of the base point and of a key, with an arbitrary product in each lane.
-func newTerms(keyShape combShape) [2]combTerm {
-	terms, base := [2]combTerm{{combShape: baseShape}, {combShape: keyShape}}, &getBaseTable()[0][0]
-	for lane := range laneCount {
-		for comb := range combCount {
-			terms[0].combs[comb][lane], terms[1].combs[comb][lane] = base, base
-		}
-	}
-	return terms
+// equation holds the little-endian scalars S and k of a check. Both are below L.
+type equation struct {
+	keyIndex int
+	s, k     [32]byte
 }
 
 // Verify reports for each check whether R and S are canonical and [8]([S]B - [k]A - R) is the identity.
-// IsSupported must be true.
 func (v *Verifier) Verify(checks []Check) []bool {
-	verdicts, points := make([]bool, len(checks)), make([]projectivePoint, len(checks))
-	terms, sums := newTerms(v.shape), accumulators.Get().(*accumulator)
-	defer accumulators.Put(sums)
-	for start := 0; start < len(checks); start += laneCount {
-		// A lane without a check, or with a non-canonical S, computes a point that is ignored.
-		group := checks[start:min(start+laneCount, len(checks))]
-		for lane := range group {
-			verdicts[start+lane] = v.setTerms(&terms, lane, &group[lane])
-		}
-		sums.sumTerms(&terms)
-		for lane := range group {
-			point := &points[start+lane]
-			extractLane(&point.x, &sums.x, lane)
-			extractLane(&point.y, &sums.y, lane)
-			extractLane(&point.z, &sums.z, lane)
+	verdicts, equations, points := make([]bool, len(checks)), make([]equation, len(checks)), make([]projectivePoint, len(checks))
+	for index := range checks {
+		verdicts[index] = v.setEquation(&equations[index], &checks[index])
+	}
+	v.computePoints(points, equations)
+	normalizePoints(points)
+	// R is valid if it encodes the point plus one of the 8 points of small order. An honest signer's R is the first
+	// candidate. The last four need a second inversion, which all checks share, and none needs a square root.
+	var remainingIndexes []int
+	remainingPoints := points[:0]
+	for index := range checks {
+		if point := &points[index]; verdicts[index] && !point.hasEncodingInCoset(checks[index].getEncodedR()) {
+			point.addPoint(&order8Point)
+			remainingIndexes, remainingPoints = append(remainingIndexes, index), append(remainingPoints, *point)
 		}
 	}
-	normalizePoints(points)
-	for index := range checks {
-		verdicts[index] = verdicts[index] && matchesR(&points[index], checks[index].Signature[:32])
+	normalizePoints(remainingPoints)
+	for position, index := range remainingIndexes {
+		verdicts[index] = remainingPoints[position].hasEncodingInCoset(checks[index].getEncodedR())
 	}
 	return verdicts
 }
 
-// setTerms sets one lane of terms to [S]B and [k](-A). It reports whether S is canonical.
-func (v *Verifier) setTerms(terms *[2]combTerm, lane int, check *Check) bool {
+// setEquation reports whether the S of check is canonical. If it is not, the scalars of result stay zero.
+func (v *Verifier) setEquation(result *equation, check *Check) bool {
+	result.keyIndex = check.KeyIndex
 	var scalar edwards25519.Scalar
 	if _, err := scalar.SetCanonicalBytes(check.Signature[32:]); err != nil {
 		return false
@@ -98,24 +86,6 @@ func (v *Verifier) setTerms(terms *[2]combTerm, lane int, check *Check) bool {
 	var storage [320]byte
 	challenge := sha512.Sum512(append(append(append(storage[:0], check.Signature[:32]...), v.keys[check.KeyIndex][:]...), check.Message...))
 	requireValue(scalar.SetUniformBytes(challenge[:]))
-	terms[0].setLane(lane, getBaseTable(), (*[32]byte)(check.Signature[32:]))
-	terms[1].setLane(lane, v.negatedTables[check.KeyIndex](), (*[32]byte)(scalar.Bytes()))
+	result.s, result.k = [32]byte(check.Signature[32:]), [32]byte(scalar.Bytes())
 	return true
-}
-
-// matchesR reports whether encodedR is canonical and differs from the normalized point by a point of small order.
-func matchesR(point *projectivePoint, encodedR []byte) bool {
-	encoding := [32]byte(point.y.Bytes())
-	encoding[31] |= byte(point.x.IsNegative() << 7)
-	if encoding == [32]byte(encodedR) {
-		return true
-	}
-	// No honest signer gets here. Accepting a small-order component here keeps
-	// a faulty signer from forcing the caller's slower check on every verifier.
-	r, err := new(edwards25519.Point).SetBytes(encodedR)
-	if err != nil || !bytes.Equal(r.Bytes(), encodedR) {
-		return false
-	}
-	r.Subtract(r, requireValue(new(edwards25519.Point).SetBytes(encoding[:])))
-	return r.MultByCofactor(r).Equal(edwards25519.NewIdentityPoint()) == 1
 }
