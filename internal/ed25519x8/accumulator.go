@@ -19,6 +19,7 @@ type accumulator[Vector, Entry any] struct {
 	e, f, g, h Vector
 	entries    [3]Vector
 	unused     Vector
+	prefetched Entry
 
 	*backend[Vector, Entry]
 
@@ -28,20 +29,15 @@ type accumulator[Vector, Entry any] struct {
 }
 
 // resetSlots prepares for equationCount equations, with as many lanes as possible for each.
-func (a *accumulator[Vector, Entry]) resetSlots(equationCount int, keyShape combShape) {
-	// The combs in a slot must have the same number of steps.
-	maxSplit := combCount
-	if keyShape.stepCount == baseShape.stepCount {
-		maxSplit = combsPerEquation
-	}
-	for a.splitBits = 0; 2<<a.splitBits <= min(maxSplit, a.laneCount/equationCount); {
+func (a *accumulator[Vector, Entry]) resetSlots(equationCount int, anyComb []Entry) {
+	for a.splitBits = 0; 2<<a.splitBits <= min(combsPerEquation, a.laneCount/equationCount); {
 		a.splitBits++
 	}
 	// A lane without an equation computes a point that is ignored.
 	for lane := equationCount << a.splitBits; lane < a.laneCount; lane++ {
 		for index := range a.slots {
 			slot := &a.slots[index]
-			slot.combs[lane] = a.baseTable[0]
+			slot.combs[lane] = anyComb
 			for step := range slot.digits {
 				slot.digits[step][lane] = 0
 			}
@@ -49,16 +45,19 @@ func (a *accumulator[Vector, Entry]) resetSlots(equationCount int, keyShape comb
 	}
 }
 
-// setTerm sets term 0 or 1 of an equation to the product of a little-endian scalar below L and the point of combs.
-func (a *accumulator[Vector, Entry]) setTerm(equation, term int, shape combShape, combs *table[Entry], scalar *[32]byte) {
+// setTerm sets term 0 or 1 of an equation to the product of a little-endian scalar below L and the point of table.
+func (a *accumulator[Vector, Entry]) setTerm(equation, term int, table *table[Entry], scalar *[32]byte) {
 	var digits [combCount * maxStepCount]digit
-	shape.computeDigits(&digits, scalar)
-	for index, comb := range combs {
+	table.computeDigits(&digits, scalar)
+	for index, comb := range table.combs {
 		position := term*combCount + index
 		slot, lane := &a.slots[position>>a.splitBits], equation<<a.splitBits+position&(1<<a.splitBits-1)
-		slot.combs[lane], slot.stepCount = comb, shape.stepCount
-		for step, digit := range digits[index*shape.stepCount:][:shape.stepCount] {
-			slot.digits[step][lane] = digit
+		slot.combs[lane], slot.stepCount = comb, table.stepCount
+		for step, digit := range digits[index*table.stepCount:][:table.stepCount] {
+			if slot.digits[step][lane] = digit; a.laneCount == 1 {
+				// Go has no prefetch instruction, but the cache misses of these copies overlap.
+				a.prefetched = comb[digit%negationBit]
+			}
 		}
 	}
 }

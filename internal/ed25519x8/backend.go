@@ -3,7 +3,6 @@ package ed25519x8
 import (
 	"sync"
 
-	"filippo.io/edwards25519"
 	"filippo.io/edwards25519/field"
 )
 
@@ -39,31 +38,36 @@ type backend[Vector, Entry any] struct {
 	extractLane func(element *field.Element, source *Vector, lane int)
 	encodeEntry func(*entry) Entry
 
-	baseTableOnce sync.Once
-	baseTable     *table[Entry]
-	accumulators  sync.Pool
+	accumulators sync.Pool
 }
 
 func (b *backend[Vector, Entry]) String() string { return b.name }
 
 func (b *backend[Vector, Entry]) newPointFunction(keys [][32]byte, keyShape combShape) func([]projectivePoint, []equation) {
-	getKeyTables := make([]func() *table[Entry], len(keys))
-	for index := range keys {
-		getKeyTables[index] = sync.OnceValue(func() *table[Entry] { return getNegatedTable(keyShape, keys[index], b.encodeEntry) })
+	deferTable := func(shape combShape, key [32]byte) func() *table[Entry] {
+		return sync.OnceValue(func() *table[Entry] { return getNegatedTable(shape, key, b.encodeEntry) })
 	}
+	getKeyTables := make([]func() *table[Entry], len(keys))
+	for index, key := range keys {
+		getKeyTables[index] = deferTable(keyShape, key)
+	}
+	getLargeBaseTable, getSmallBaseTable := deferTable(baseShape, negatedBase), deferTable(keyShape, negatedBase)
 	return func(points []projectivePoint, equations []equation) {
-		b.baseTableOnce.Do(func() { b.baseTable = buildTable(baseShape, edwards25519.NewGeneratorPoint(), b.encodeEntry) })
 		sums, isPooled := b.accumulators.Get().(*accumulator[Vector, Entry])
 		if !isPooled {
 			sums = &accumulator[Vector, Entry]{backend: b}
 		}
 		defer b.accumulators.Put(sums)
 		for start := 0; start < len(equations); start += b.laneCount {
-			group := equations[start:min(start+b.laneCount, len(equations))]
-			sums.resetSlots(len(group), keyShape)
+			group, getBaseTable := equations[start:min(start+b.laneCount, len(equations))], getLargeBaseTable
+			if len(group)*combsPerEquation <= b.laneCount {
+				// Both terms then share one slot, so they need the same number of steps.
+				getBaseTable = getSmallBaseTable
+			}
+			sums.resetSlots(len(group), getBaseTable().combs[0])
 			for index := range group {
-				sums.setTerm(index, 0, baseShape, b.baseTable, &group[index].s)
-				sums.setTerm(index, 1, keyShape, getKeyTables[group[index].keyIndex](), &group[index].k)
+				sums.setTerm(index, 0, getBaseTable(), &group[index].s)
+				sums.setTerm(index, 1, getKeyTables[group[index].keyIndex](), &group[index].k)
 			}
 			sums.sumSlots()
 			for index := range group {

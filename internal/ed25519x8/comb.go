@@ -19,7 +19,7 @@ type combShape struct {
 
 const (
 	combCount                = 2
-	minRowCount, maxRowCount = 4, 13
+	minRowCount, maxRowCount = 4, 11
 	maxStepCount             = 256 / combCount / minRowCount
 )
 
@@ -39,7 +39,11 @@ const entrySize = 128
 
 // table holds multiples of a point P. Entry e of comb c is the sum over all rows
 // of ±2^(columnCount*row + stepCount*c) P, with + if bit row of e is set.
-type table[Entry any] [combCount][]Entry
+type table[Entry any] struct {
+	combShape
+
+	combs [combCount][]Entry
+}
 
 // digit selects the entry digit % negationBit of a comb, negated if negationBit is set.
 type digit = uint16
@@ -67,11 +71,11 @@ func buildTable[Entry any](s combShape, point *edwards25519.Point, encodeEntry f
 		}
 		powers[index%combCount][index/combCount].Set(power)
 	}
-	var combs table[Entry]
-	for index := range combs {
-		combs[index] = buildComb(powers[index][:s.rowCount], encodeEntry)
+	result := &table[Entry]{combShape: s}
+	for index := range result.combs {
+		result.combs[index] = buildComb(powers[index][:s.rowCount], encodeEntry)
 	}
-	return &combs
+	return result
 }
 
 // buildComb returns the sums of ±rows[i] in which the last row is negative. It overwrites rows.

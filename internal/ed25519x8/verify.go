@@ -9,12 +9,17 @@ import (
 	"crypto/sha512"
 
 	"filippo.io/edwards25519"
+	"github.com/oasisprotocol/curve25519-voi/curve/scalar"
 )
 
 // keyTablesSize bounds the tables of up to 2,048 keys: 32 KiB each for 128 keys, and 4 KiB each for 1,024.
-const keyTablesSize = 4 << 20
+const keyTablesSize, maxKeyRowCount = 4 << 20, 8
 
-var baseShape = newCombShape(8)
+var (
+	// baseShape gives the base point, which every check reads, a table of 256 KiB.
+	baseShape   = newCombShape(maxRowCount)
+	negatedBase = [32]byte(new(edwards25519.Point).Negate(edwards25519.NewGeneratorPoint()).Bytes())
+)
 
 // Verifier verifies signatures by a fixed list of keys. It is safe for concurrent use.
 type Verifier struct {
@@ -29,7 +34,7 @@ func NewVerifier(backend Backend, keys [][32]byte) *Verifier {
 }
 
 func selectKeyShape(keyCount int) combShape {
-	shape := newCombShape(8)
+	shape := newCombShape(maxKeyRowCount)
 	for shape.rowCount > minRowCount && keyCount*combCount*shape.getEntryCount()*entrySize > keyTablesSize {
 		shape = newCombShape(shape.rowCount - 1)
 	}
@@ -79,13 +84,12 @@ func (v *Verifier) Verify(checks []Check) []bool {
 // setEquation reports whether the S of check is canonical. If it is not, the scalars of result stay zero.
 func (v *Verifier) setEquation(result *equation, check *Check) bool {
 	result.keyIndex = check.KeyIndex
-	var scalar edwards25519.Scalar
-	if _, err := scalar.SetCanonicalBytes(check.Signature[32:]); err != nil {
+	if !scalar.ScMinimalVartime(check.Signature[32:]) {
 		return false
 	}
 	var storage [320]byte
 	challenge := sha512.Sum512(append(append(append(storage[:0], check.Signature[:32]...), v.keys[check.KeyIndex][:]...), check.Message...))
-	requireValue(scalar.SetUniformBytes(challenge[:]))
-	result.s, result.k = [32]byte(check.Signature[32:]), [32]byte(scalar.Bytes())
-	return true
+	result.s = [32]byte(check.Signature[32:])
+	var k scalar.Scalar
+	return requireValue(k.SetBytesModOrderWide(challenge[:])).ToBytes(result.k[:]) == nil
 }
