@@ -42,6 +42,22 @@ waited for the host. The three changes were measured together. The idle figures 
 
 In the clock's simulation, the p99 width under the worst of 18 behaviors fell from 1.72 to 1.10 ms.
 
+## Where an idle group spends its time
+
+The target for 61 nearly idle nodes is 1 core. These are single runs of 10 to 15 s with `--rate 0` and `perf record`, on a shared machine of the same kind, with IFMA.
+
+| Run | Cores | Messages a node and second |
+| --- | --- | --- |
+| With the harness's probes | 4.9 and 6.1 | 750 |
+| Without them | 3.6 and 3.3 | 330 |
+| Without them, and with `GOMAXPROCS=1` | 3.1 | 340 |
+
+The harness asks for `/v1/time` 300 times a second, and each answer takes 41 queries and 41 replies. So over half of an "idle" group's messages are the measurement's own.
+
+Without the probes, system calls are 50% of the time. Go's scheduler, with its calls to sleep and wake, is 32%, its monitor thread 7%, reading and handling messages 24%, and the engine's timer, which sends the periodic packets, 13%.
+The time rounds' signature checks are 2.6%, and signing 0.2%, so no change to signatures can approach the target. The cost is that of waking: 90 packets a second leave each node on 90 timer expiries, and as many arrive one by one.
+Sending several peers' packets on one expiry, or fewer packets, is untried.
+
 ## Wrong guesses
 
 - The idle group was thought to take 9 cores. That figure was for 8 bulletins a second, whose blocks take two thirds of it.
