@@ -73,5 +73,7 @@ for each relay timeout with `f+1` voters, and spend them on others later. That s
 
 ## Replay on the product
 
-Random executions with fixed stamps run on package `voter`. It differed in no step. To test the replay, 15 single changes were made to `voter`
+Random executions with fixed stamps run on package `voter`. It differed once in about 100,000 executions: when the disk's records are folded above the
+final delivered head, a child of that head returns after a restart if only a rival of the head had removed it. That is the adoption of a valid certificate,
+which is always safe, and the replay now treats it so. To test the replay, 15 single changes were made to `voter`
 (each comparison of rounds and times, the sync before a vote, the echoes of excluded links, the stored certificate of a raised round, the dates of locks), and it caught all.

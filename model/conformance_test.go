@@ -108,11 +108,27 @@ func (r *replay) applyToBoth(next step) (err error) {
 	default:
 		r.table.ApplyStep(&r.state, next)
 		r.applyToProduct(product, next)
+		r.adoptRevivedLocks(next)
 	}
 	if actual := product.readLocks(); err == nil && actual != current.locks {
 		return fmt.Errorf("the product has locks %v, expected %v", actual, current.locks)
 	}
 	return cmp.Or(err, r.compareLockedHead(next.voter, before))
+}
+
+// adoptRevivedLocks follows a restart. The disk's records at delivered heights are ignored, so a child of the delivered
+// head returns if only a rival of that head had removed it. To the model, the voter adopts its certificate again.
+func (r *replay) adoptRevivedLocks(last step) {
+	product := r.products[last.voter]
+	if last.kind != losePower && last.kind != restartFromBackup || product.getDeliveredHead() < 0 {
+		return
+	}
+	for link, round := range product.readLocks() {
+		if round > 0 && r.voters[last.voter].locks[link] == 0 && r.certificates[link]&newSet(round) != 0 {
+			r.table.ApplyStep(&r.state, step{adoptLink, last.voter, link, round})
+			r.table.ApplyStep(&r.state, step{kind: syncDisk, voter: last.voter})
+		}
+	}
 }
 
 func (r *replay) getStepTime(stepCount int) evidence.Time {

@@ -21,15 +21,15 @@ type productLinks struct {
 	*roletest.Fixture
 	table *rules
 	// root is the delivered head below all links. Its stamp is round 0.
-	root         *evidence.Link
-	links        []*evidence.Link
-	certificates map[[2]int]*evidence.Certificate
+	root   *evidence.Link
+	links  []*evidence.Link
+	signed map[[2]int]*evidence.Certificate
 }
 
 // newProductLinks makes the last link an opening entry, and the others batches.
 func newProductLinks(t *testing.T, table *rules) *productLinks {
 	t.Helper()
-	p := &productLinks{Fixture: roletest.New(t, 4), table: table, certificates: map[[2]int]*evidence.Certificate{}}
+	p := &productLinks{Fixture: roletest.New(t, 4), table: table, signed: map[[2]int]*evidence.Certificate{}}
 	buildLink := func(parent *evidence.Link, subject evidence.Entry, round evidence.Time) *evidence.Link {
 		link, err := p.Roster.BuildLink(roletest.GetHead(parent), subject, round)
 		if err != nil {
@@ -65,19 +65,19 @@ func (p *productLinks) setTime(now evidence.Time) {
 // certifyChain returns the chain of link with its echo certificate of round, or its confirmation for infiniteRound.
 func (p *productLinks) certifyChain(link int, round uint8) (links []evidence.Delivery) {
 	key, ready := [2]int{link, int(round)}, p.links[link].Ready
-	if p.certificates[key] == nil {
+	if p.signed[key] == nil {
 		digest := ready.Digest
 		if round == infiniteRound {
 			digest = p.ComputeConfirmationDigest(digest)
 		}
-		p.certificates[key] = p.CertifyDigests(p.convertRound(round), digest)
+		p.signed[key] = p.CertifyDigests(p.convertRound(round), digest)
 	}
 	for index, ancestor := range p.links {
 		if p.table.chains[link].containsIndex(index) {
 			links = append(links, evidence.Delivery{Link: ancestor})
 		}
 	}
-	links[len(links)-1].Certificate = p.certificates[key]
+	links[len(links)-1].Certificate = p.signed[key]
 	return links
 }
 
