@@ -211,7 +211,8 @@ func (r *roles) handleSupply(from int, supply *wire.Supply) {
 		unlocked = r.state.ListUnlockedEntries(supply.Deliveries)
 	}
 	r.state.GetHeldLinks().RecordReply(supply.Deliveries, from, r.member.Roster.GetFaultBound()+1)
-	if !r.fetcher.HandleSupply(from, supply) {
+	hasAdvanced := r.fetcher.HandleSupply(from, supply)
+	if r.ledger.RecordSupplier(from); !hasAdvanced {
 		return
 	}
 	if slices.ContainsFunc(unlocked, func(ready *evidence.Ready) bool { return ready.Height <= r.state.GetDeliveredHeight(ready.Sender) }) {
@@ -242,7 +243,7 @@ func (r *roles) passVote(relay int, vote *wire.Vote) {
 
 // HandleLocked implements voter.Listener.
 func (r *roles) HandleLocked(link *evidence.Link, certificate *evidence.Certificate) {
-	r.relay.HandleLocked(link.Ready.Sender, certificate)
+	r.relay.HandleLocked(link, certificate)
 	if link.Ready.Sender == r.member.Self {
 		r.sender.HandleLocked(link, certificate.Relay)
 	}

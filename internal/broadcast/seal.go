@@ -24,14 +24,18 @@ func (e *Engine) Seal() {
 
 // FetchDeliveries has the links up to heights, which is indexed by sender, fetched from peer, which has delivered them.
 func (e *Engine) FetchDeliveries(now Now, peer int, heights []uint64) {
-	e.applyInput(now, func() { e.roles.fetcher.RecordClaim(peer, catchup.Claim{Heights: heights, IsDelivered: true, IsSealed: true}) })
+	e.applyInput(now, func() {
+		e.roles.fetcher.RecordClaim(peer, catchup.Claim{Heights: heights, IsDelivered: true, IsSealed: true})
+	})
 }
 
 // NeedsRecovery reports whether the member has merged the backups of a restored group, which must close the epoch.
 func (v View) NeedsRecovery() bool { return v.roles.rejoin.NeedsRecovery() }
 
 // HasStoredChains reports whether the member has rejoined or NeedsRecovery, and has the links of GetChain on disk.
-func (v View) HasStoredChains() bool { return (v.IsRejoined() || v.NeedsRecovery()) && v.GetUnsyncedBytes() == 0 }
+func (v View) HasStoredChains() bool {
+	return (v.IsRejoined() || v.NeedsRecovery()) && v.GetUnsyncedBytes() == 0
+}
 
 // GetChain returns sender's delivered head, and a copy of the locks above it.
 func (v View) GetChain(sender int) (head evidence.Head, locks []evidence.Delivery) {

@@ -8,19 +8,22 @@ import (
 	"github.com/hillcrest-clearing/quorate/internal/wire"
 )
 
-// BenchmarkPrepareBlock measures a voter's work on a block of 30 batches and 30 ready entries, without the checks themselves.
+// BenchmarkPrepareBlock measures a voter's work on a block of 30 batches and 30 confirmations, without the checks themselves.
 func BenchmarkPrepareBlock(b *testing.B) {
 	group := testroster.NewGroup(61)
-	var openings, entries []evidence.Entry
+	var openings []evidence.Entry
+	var items wire.Items
 	for sender := range 30 {
 		openings = append(openings, group.SignOpening(sender, 1, evidence.Head{}))
 	}
 	previous, content := group.Certify(testTime, openings...), evidence.Content{Topic: "halt", Body: make([]byte, 600)}
 	for sender, opening := range openings {
 		link := group.SignLink(evidence.Head{}, opening, previous)
-		entries = append(entries, link.Ready, group.SignBatch(sender, link.GetHead(), testTime, content, content))
+		batch := group.SignBatch(sender, link.GetHead(), testTime, content, content)
+		items.Proposed = append(items.Proposed, group.SignLink(link.GetHead(), batch, previous))
+		items.Confirmations = append(items.Confirmations, wire.Confirmation{Sender: sender, Ready: link.Ready.Digest, Round: testTime})
 	}
-	block := wire.NewBlock(group.Roster, 0, testTime, entries)
+	block := wire.NewBlock(group.Roster, 0, testTime, items)
 	block.Previous = previous
 	data, verifier := wire.Append(nil, block), wire.NewVerifier(group.Roster)
 	b.ReportAllocs()

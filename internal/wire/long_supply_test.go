@@ -17,13 +17,14 @@ func TestLongSupplyMayExceedTheLinkCountOfAMessage(t *testing.T) {
 		link := group.SignLink(heads[0], opening, group.Certify(now, opening))
 		links, heads[0] = append(links, evidence.Delivery{Link: link}), link.GetHead()
 	}
-	links[MaxSupplyLinkCount].Certificate = group.Certify(now, links[MaxSupplyLinkCount].Ready)
+	links[MaxSupplyLinkCount].Certificate = group.Confirm(now, links[MaxSupplyLinkCount].Ready)
 	encoding := Append(nil, &Supply{Purpose: PurposeRepair, Deliveries: links})
 	if supply, err := DecodeLongSupply(group.Roster, encoding); err != nil || !slices.Equal(Append(nil, supply), encoding) {
 		t.Errorf("error is %v, expected the same supply", err)
 	}
 	for name, invalid := range map[string]*Supply{
-		"a push": {Purpose: PurposePush, Deliveries: links[:2]}, "an uncertified chain": {Purpose: PurposeCatchUp, Deliveries: links[:2]},
+		"a push":               {Purpose: PurposePush, Deliveries: links[MaxSupplyLinkCount:]},
+		"an uncertified chain": {Purpose: PurposeCatchUp, Deliveries: links[:2]},
 	} {
 		if _, err := DecodeLongSupply(group.Roster, Append(nil, invalid)); err == nil {
 			t.Errorf("%s is accepted, expected an error", name)

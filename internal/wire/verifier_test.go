@@ -46,8 +46,9 @@ func TestNoChangedBitPassesAsSigned(t *testing.T) {
 	f := newFixture()
 	verifier := wire.NewVerifier(f.Roster)
 	for _, message := range []wire.Message{
-		buildSubmit(f.opening.Subject, f.batch, f.delivery.Ready),
-		&wire.Certificate{Certificate: f.delivery.Echo},
+		buildSubmit(f.opening.Subject, f.batch),
+		&wire.Submit{Locks: f.locks},
+		&wire.Certificate{Certificate: f.delivery.Certificate},
 		&wire.Supply{Purpose: wire.PurposeRepair, HasMore: true, Deliveries: []evidence.Delivery{f.delivery}},
 	} {
 		if err := verifier.Prepare(message).Run(); err != nil {
@@ -67,28 +68,23 @@ func TestNoChangedBitPassesAsSigned(t *testing.T) {
 func TestEveryFieldWithSignaturesIsVerified(t *testing.T) {
 	f := newFixture()
 	opening := &evidence.Opening{Header: evidence.Header{Incarnation: 1}}
-	batch, ready := f.batch.StripPayload(), new(*f.delivery.Ready)
-	for _, entry := range []evidence.Entry{opening, batch, ready} {
+	batch := new(*f.batch)
+	for _, entry := range []evidence.Entry{opening, batch} {
 		f.SignEntry(entry, f.NodeKeys[1]) // The sender is member 0.
 	}
 	certificate := f.forgeVote(f.delivery.Certificate, 0)
-	forgedEcho := []evidence.Delivery{{Link: f.SignLink(f.opening.GetHead(), f.batch, f.forgeVote(f.delivery.Echo, 0))}}
-	forgedReady := []evidence.Delivery{{Link: &evidence.Link{Ready: ready, Subject: f.batch, Echo: f.delivery.Echo}}}
+	forgedLocks := []evidence.Delivery{f.locks[0], {Link: f.delivery.Link, Certificate: f.forgeVote(f.locks[1].Certificate, 0)}}
 	for index, message := range []wire.Message{
 		buildSubmit(opening),
-		&wire.Block{Entries: []evidence.Entry{f.batch, ready}},
-		&wire.Block{Entries: []evidence.Entry{f.batch}, Previous: certificate},
+		f.buildBlock(f.opening.Link, f.SignLink(f.opening.GetHead(), batch, certificate)),
+		&wire.Block{Previous: certificate},
 		&wire.Certificate{Certificate: certificate},
 		&wire.Comparison{Entries: []evidence.Entry{batch}},
-		&wire.Supply{Deliveries: forgedEcho},
-		&wire.Submit{Links: forgedEcho},
-		&wire.Block{Links: forgedEcho},
-		&wire.Supply{Deliveries: forgedReady},
+		&wire.Supply{Locks: forgedLocks},
+		&wire.Submit{Locks: forgedLocks},
+		&wire.Block{Locks: forgedLocks},
 		&wire.Supply{Deliveries: []evidence.Delivery{{Link: f.delivery.Link, Certificate: certificate}}},
-		&wire.Answer{Report: buildReport(wire.Summary{Promises: []*evidence.Opening{opening}})},
-		&wire.Answer{Report: buildReport(wire.Summary{}, wire.Summary{EchoLocks: []*evidence.Batch{batch}})},
-		&wire.LockReply{Summary: wire.Summary{Fork: []*evidence.Ready{ready}}},
-		&wire.LockReply{Chain: forgedReady},
+		&wire.LockReply{Chain: forgedLocks},
 	} {
 		verifier := wire.NewVerifier(f.Roster)
 		for range 2 { // A failure must not enter the cache.
@@ -102,18 +98,18 @@ func TestEveryFieldWithSignaturesIsVerified(t *testing.T) {
 func TestOnlyCertifiedEntriesSkipTheirSignatureCheck(t *testing.T) {
 	f := newFixture()
 	quorumSize := f.GetQuorumSize()
-	uncertified := &wire.Supply{Deliveries: []evidence.Delivery{{Link: f.delivery.Link}}}
-	requireSignatureCount(t, wire.NewVerifier(f.Roster), uncertified, quorumSize+1)
+	requireSignatureCount(t, wire.NewVerifier(f.Roster), f.buildBlock(f.opening.Link, f.delivery.Link), 2)
+	requireSignatureCount(t, wire.NewVerifier(f.Roster), &wire.Supply{Locks: f.locks}, quorumSize)
 
 	verifier := wire.NewVerifier(f.Roster)
 	requireSignatureCount(t, verifier, &wire.Supply{Deliveries: []evidence.Delivery{f.delivery}}, quorumSize)
 	// A skipped check does not enter the cache.
-	requireSignatureCount(t, verifier, buildSubmit(f.batch, f.delivery.Ready), 2)
+	requireSignatureCount(t, verifier, buildSubmit(f.batch), 1)
 }
 
 func TestFurtherCertificateOfABlockCostsOnlyItsNewVotes(t *testing.T) {
 	f := newFixture()
-	verifier, first := wire.NewVerifier(f.Roster), f.delivery.Echo
+	verifier, first := wire.NewVerifier(f.Roster), f.delivery.Certificate
 	requireSignatureCount(t, verifier, &wire.Certificate{Certificate: first}, len(first.Votes))
 	for index := range first.Votes {
 		err := verifier.Prepare(&wire.Certificate{Certificate: f.forgeVote(first, index)}).Run()
@@ -149,8 +145,8 @@ func buildPipeline(f *fixture, count int) []evidence.Delivery {
 	return deliveries
 }
 
-func TestNewestCertificateVouchesForEarlierOnes(t *testing.T) {
-	f := newFixture()
+func TestNewestCertificateOfAThreePhaseEpochVouchesForEarlierOnes(t *testing.T) {
+	f := newThreePhaseFixture()
 	deliveries := buildPipeline(f, 3)
 	requireSignatureCount(t, wire.NewVerifier(f.Roster), &wire.Supply{Deliveries: deliveries}, f.GetQuorumSize())
 
@@ -162,7 +158,7 @@ func TestNewestCertificateVouchesForEarlierOnes(t *testing.T) {
 		"forged certificate": {Link: voucher, Certificate: f.forgeVote(f.Certify(1e18, voucher.Ready), 1)},
 	} {
 		supply := &wire.Supply{Deliveries: []evidence.Delivery{{Link: deliveries[0].Link, Certificate: forged}, last}}
-		if err := wire.NewVerifier(f.Roster).Prepare(supply).Run(); err == nil {
+		if decoded, err := wire.Decode(f.Roster, 0, wire.Append(nil, supply)); err == nil && wire.NewVerifier(f.Roster).Prepare(decoded).Run() == nil {
 			t.Errorf("a link with %s vouches for a forged echo certificate, expected an error", name)
 		}
 	}

@@ -5,28 +5,29 @@ import (
 	"github.com/hillcrest-clearing/quorate/internal/broadcast/roletest"
 )
 
-// fakeChains implements LockedChains. Its maps are keyed by sender.
+// fakeChains implements Chains. Its maps are keyed by sender.
 type fakeChains struct {
-	delivered, promises map[int]uint64
-	certified           map[int][]evidence.Delivery
-	locks               map[int][]*evidence.Link
+	delivered map[int]uint64
+	certified map[int][]evidence.Delivery
+	// lockedAt is when all of certified was locked.
+	lockedAt evidence.Time
 }
 
 func newFakeChains() *fakeChains {
-	return &fakeChains{
-		delivered: map[int]uint64{}, promises: map[int]uint64{},
-		certified: map[int][]evidence.Delivery{}, locks: map[int][]*evidence.Link{},
-	}
+	return &fakeChains{delivered: map[int]uint64{}, certified: map[int][]evidence.Delivery{}}
 }
 
-func (c *fakeChains) GetHead(sender int) evidence.Head {
-	return evidence.Head{Position: evidence.Position{Height: c.delivered[sender] + uint64(len(c.certified[sender]))}}
+func (c *fakeChains) GetHead(sender int) evidence.Head { return c.GetLockedHead(sender, c.lockedAt) }
+
+func (c *fakeChains) GetLockedHead(sender int, lockedBy evidence.Time) (head evidence.Head) {
+	if head.Height = c.delivered[sender]; lockedBy >= c.lockedAt {
+		head.Height += uint64(len(c.certified[sender]))
+	}
+	return head
 }
 
 func (c *fakeChains) GetDeliveredHeight(sender int) uint64        { return c.delivered[sender] }
 func (c *fakeChains) GetCertified(sender int) []evidence.Delivery { return c.certified[sender] }
-func (c *fakeChains) GetLockedChain(sender int) []*evidence.Link  { return c.locks[sender] }
-func (c *fakeChains) GetPromise(sender int) uint64                { return c.promises[sender] }
 
 // buildHeights returns heights that are 0 for every sender but roletest.Sender.
 func buildHeights(f *roletest.Fixture, height uint64) []uint64 {

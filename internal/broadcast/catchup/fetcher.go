@@ -105,7 +105,7 @@ func (f *Fetcher) IsFetchingInBulk() bool { return f.member.Now.Counter < f.bulk
 // IsBehindHonestPeer reports whether more than f peers claim links that this member lacks.
 func (f *Fetcher) IsBehindHonestPeer() bool { return f.claimantCount > f.member.Roster.GetFaultBound() }
 
-// RecordClaim keeps claim unless peer has an earlier one that this member has not reached. A claim of certified heights
+// RecordClaim keeps claim unless peer has an earlier one that this member has not reached. A claim of locked heights
 // replaces one of delivered heights, because a rejoin needs the former, and the latter may need the rejoin.
 // A fetchable claim has priority over one that is not: a sender can stay skipped until a link of the former has arrived.
 func (f *Fetcher) RecordClaim(peer int, claim Claim) {
@@ -219,8 +219,8 @@ func (f *Fetcher) fetchLinks() {
 	source := &f.sources[peer]
 	heights := listHeights(f.chains, len(f.sources), false)
 	for sender, height := range source.claim.Heights {
-		if height > getHeight(f.chains, sender, source.claim.IsDelivered) {
-			// The peer's links need not continue this member's locks.
+		// The peer's links need not continue this member's locks. In a three-phase epoch they do, and a reply might only repeat those.
+		if height > getHeight(f.chains, sender, source.claim.IsDelivered) && (member.Roster.IsTwoPhase() || height <= heights[sender]) {
 			heights[sender] = f.chains.GetDeliveredHeight(sender)
 		}
 	}

@@ -72,26 +72,29 @@ func TestClaimOfASealedPeerIsFetchedWithoutTheUsualLag(t *testing.T) {
 	f.requireFetches(100*time.Millisecond, 1)
 }
 
-func TestFetchStartsBelowCertifiedLinksOnlyForTheirConfirmation(t *testing.T) {
+func TestFetchStartsBelowLocksOnlyForTheirConfirmationOrARival(t *testing.T) {
 	for _, test := range []struct {
-		claims   []Claim
-		expected uint64
+		claims                                         []Claim
+		expectedWithThreePhases, expectedWithTwoPhases uint64
 	}{
-		{[]Claim{{Heights: []uint64{0, 3, 0, 0}, IsDelivered: true}}, 1},
-		{[]Claim{{Heights: []uint64{0, 4, 0, 0}, IsDelivered: true}}, 3},
-		{[]Claim{{Heights: []uint64{0, 1, 1, 0}, IsDelivered: true}}, 3},
-		{[]Claim{{Heights: []uint64{0, 3, 1, 0}}}, 3},
-		{[]Claim{{Heights: []uint64{0, 3, 0, 0}, IsDelivered: true}, {Heights: []uint64{0, 4, 0, 0}}}, 3},
-		{[]Claim{{Heights: []uint64{0, 4, 0, 0}}, {Heights: []uint64{0, 3, 0, 0}, IsDelivered: true}}, 3},
-		{[]Claim{{Heights: []uint64{0, 3, 0, 0}, IsDelivered: true}, {Heights: []uint64{0, 3, 0, 0}}}, 1},
+		{[]Claim{{Heights: []uint64{0, 3, 0, 0}, IsDelivered: true}}, 1, 1},
+		{[]Claim{{Heights: []uint64{0, 4, 0, 0}, IsDelivered: true}}, 3, 1},
+		{[]Claim{{Heights: []uint64{0, 1, 1, 0}, IsDelivered: true}}, 3, 3},
+		{[]Claim{{Heights: []uint64{0, 3, 1, 0}}}, 3, 3},
+		{[]Claim{{Heights: []uint64{0, 3, 0, 0}, IsDelivered: true}, {Heights: []uint64{0, 4, 0, 0}}}, 3, 1},
+		{[]Claim{{Heights: []uint64{0, 4, 0, 0}}, {Heights: []uint64{0, 3, 0, 0}, IsDelivered: true}}, 3, 1},
+		{[]Claim{{Heights: []uint64{0, 3, 0, 0}, IsDelivered: true}, {Heights: []uint64{0, 3, 0, 0}}}, 1, 1},
 	} {
-		f := newTestedFetcher(t)
-		f.delivered[roletest.Sender], f.certified[roletest.Sender] = 1, make([]evidence.Delivery, 2)
-		for _, claim := range test.claims {
-			f.RecordClaim(roletest.Other, claim)
+		for window, expected := range map[time.Duration]uint64{0: test.expectedWithThreePhases, time.Millisecond: test.expectedWithTwoPhases} {
+			f := newTestedFetcher(t)
+			f.Limits.StampWindow = window
+			f.delivered[roletest.Sender], f.certified[roletest.Sender] = 1, make([]evidence.Delivery, 2)
+			for _, claim := range test.claims {
+				f.RecordClaim(roletest.Other, claim)
+			}
+			height := f.requireFetches(time.Second, 1)[0].Message.Heights[roletest.Sender]
+			roletest.RequireEqual(t, fmt.Sprintf("height with the stamp window %s after the claims %+v", window, test.claims), height, expected)
 		}
-		height := f.requireFetches(time.Second, 1)[0].Message.Heights[roletest.Sender]
-		roletest.RequireEqual(t, fmt.Sprintf("height after the claims %+v", test.claims), height, test.expected)
 	}
 }
 

@@ -5,11 +5,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/hillcrest-clearing/quorate/evidence"
 	"github.com/hillcrest-clearing/quorate/internal/broadcast/chain"
 	"github.com/hillcrest-clearing/quorate/internal/broadcast/local"
 	"github.com/hillcrest-clearing/quorate/internal/broadcast/roletest"
-	"github.com/hillcrest-clearing/quorate/internal/durable"
 	"github.com/hillcrest-clearing/quorate/internal/wire"
 )
 
@@ -17,9 +15,8 @@ type testedFinisher struct {
 	*roletest.Fixture
 	*Finisher
 	*fakeChains
-	// confirmed has the sender of each attempt, and entries the entries of all.
+	// confirmed has the sender of each attempt.
 	confirmed []int
-	entries   []evidence.Entry
 	// confirmedHeight is that of the last attempt.
 	confirmedHeight uint64
 	isSteady        bool
@@ -30,10 +27,6 @@ func newTestedFinisher(t *testing.T, memberCount int) *testedFinisher {
 	tested := &testedFinisher{Fixture: roletest.New(t, memberCount), fakeChains: newFakeChains()}
 	tested.Finisher = NewFinisher(tested.Member, tested.fakeChains, tested, func(time.Duration) bool { return tested.isSteady })
 	return tested
-}
-
-func (f *testedFinisher) HandleSubmit(_ int, submit *wire.Submit) {
-	f.entries = append(f.entries, submit.Entries...)
 }
 
 func (f *testedFinisher) QueueLinkConfirmation(sender int, height uint64) {
@@ -54,7 +47,7 @@ func TestFinisherSpreadsAndConfirmsAStalledLinkWithBackoff(t *testing.T) {
 	roletest.RequireBetween(t, "attempt count", len(f.confirmed), 3, 10)
 	push := roletest.RequireSent[*wire.Supply](f.Fixture, len(f.confirmed)-1)[0]
 	roletest.RequireEqual(t, "receiver", push.To, local.AllPeers)
-	roletest.RequireElements(t, "pushed links", push.Message.Deliveries, f.certified[roletest.Sender]...)
+	roletest.RequireElements(t, "pushed links", push.Message.Locks, f.certified[roletest.Sender]...)
 }
 
 func TestFinisherPushesLinksWithEveryAttemptButTheFirst(t *testing.T) {
@@ -78,26 +71,6 @@ func TestFinisherLeavesAStreamThatAdvances(t *testing.T) {
 	roletest.RequireEqual(t, "attempt count", len(f.confirmed), 0)
 }
 
-func TestFinisherRelaysOnlyAcceptableLocksOfAnUnreachableSender(t *testing.T) {
-	for name, prepare := range map[string]func(*testedFinisher){
-		"abandoned": func(*testedFinisher) {},
-		"reachable": func(f *testedFinisher) { f.Member.SetReachable(roletest.Sender, true) },
-		"own": func(f *testedFinisher) {
-			f.locks[roletest.Self], f.locks[roletest.Sender] = f.locks[roletest.Sender], nil
-		},
-		"below the promise": func(f *testedFinisher) { f.promises[roletest.Sender] = 2 },
-		"offloaded":         func(f *testedFinisher) { f.locks[roletest.Sender][0] = durable.StripLink(f.locks[roletest.Sender][0]) },
-	} {
-		f := newTestedFinisher(t, 4)
-		f.locks[roletest.Sender] = f.BuildOpeningLinks(roletest.Sender, nil, 1)
-		f.Member.SetReachable(roletest.Sender, false)
-		prepare(f)
-		f.RunTicks(10*time.Second, f.Tick)
-		roletest.RequireEqual(t, "relaying of a lock that is "+name, len(f.entries) > 0, name == "abandoned")
-		roletest.RequireSent[*wire.Supply](f.Fixture, max(0, len(f.entries)-1))
-	}
-}
-
 // The faulty senders have low indexes, and hide another link as soon as one is delivered.
 func TestFinisherServesEverySenderAtABoundedRate(t *testing.T) {
 	const memberCount, duration = 61, time.Minute
@@ -118,30 +91,12 @@ func TestFinisherServesEverySenderAtABoundedRate(t *testing.T) {
 	}
 }
 
-// The transport's largest message holds one window, and the certified links can fill almost two.
-func TestFinisherPushesOneWindowInEachMessage(t *testing.T) {
-	f := newTestedFinisher(t, 4)
-	links := f.BuildOpeningLinks(roletest.Sender, nil, 2*chain.MaxLength-2)
-	f.certified[roletest.Sender] = slices.Concat(
-		f.CertifyChain(links[:1]...), f.CertifyChain(links[1:chain.MaxLength-1]...), f.CertifyChain(links[chain.MaxLength-1:]...))
-	for len(f.confirmed) < pushAttemptCount {
-		f.RunTicks(1, f.Tick)
-	}
-	var pushed []evidence.Delivery
-	for _, push := range roletest.RequireSent[*wire.Supply](f.Fixture, 2) {
-		part := push.Message.Deliveries
-		roletest.RequireEqual(t, "fit", chain.FitsWindow(f.Roster, chain.UnwrapLinks(part)) && part[len(part)-1].Certificate != nil, true)
-		pushed = append(pushed, part...)
-	}
-	roletest.RequireLinks(t, "pushed links", pushed, links...)
-}
-
 func TestEachNewLinkGetsAFullWait(t *testing.T) {
 	f := newTestedFinisher(t, 4)
 	f.Member.SetReachable(roletest.Sender, false)
-	f.locks[roletest.Sender] = f.BuildOpeningLinks(roletest.Sender, nil, 1)
+	f.addCertifiedLink(roletest.Sender)
 	f.Tick()
-	f.locks[roletest.Sender] = nil
+	f.certified[roletest.Sender] = nil
 	f.RunTicks(time.Minute, f.Tick)
 	f.addCertifiedLink(roletest.Sender)
 	f.RunTicks(4*f.Member.RelayTimeout, f.Tick)
@@ -159,7 +114,7 @@ func TestFinisherStartsItsTimersAgainWhenTheLinksBecomeSlow(t *testing.T) {
 	roletest.RequireBetween(t, "attempt count", len(f.confirmed), 1, 10)
 }
 
-// Each certified link of the faulty sender delivers the one that is a window below it.
+// The faulty sender has its oldest lock confirmed whenever it adds one.
 func TestFinisherConfirmsAnOverdueLinkOfAStreamThatStaysAWindowBehind(t *testing.T) {
 	f := newTestedFinisher(t, 4)
 	f.certified[roletest.Sender] = f.CertifyChain(f.BuildOpeningLinks(roletest.Sender, nil, chain.MaxBatchCount)...)

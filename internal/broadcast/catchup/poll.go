@@ -61,8 +61,8 @@ type peerPoll struct {
 	latest, reached request
 	// heights is the reply to latest until the disk has reached it, or nil.
 	heights []uint64
-	// isCertified is true once this member has certified heights.
-	isCertified bool
+	// isLocked is true once this member has locked heights.
+	isLocked bool
 	// repeatAt is when latest is repeated, if the disk has not reached heights.
 	repeatAt time.Duration
 }
@@ -137,11 +137,16 @@ func (p *Poll) HandleAnnouncement(peer int, announcement *wire.Heads) {
 	}
 }
 
+// recordHeights keeps the lower heights of an earlier reply to the same request. A later one includes
+// the deliveries since then, which a member that lags by more than the repeat interval would never reach.
 func (p *Poll) recordHeights(poll *peerPoll, getPeerHeight func(sender int) uint64) {
-	poll.heights, poll.isCertified = p.listLockedHeights(poll.latest.lockedBy), false
+	earlier := poll.heights
+	poll.heights, poll.isLocked = p.listLockedHeights(poll.latest.lockedBy), false
 	poll.repeatAt = p.member.Now.Counter + getRepeatInterval(p.member.Roster)
 	for sender, height := range poll.heights {
-		poll.heights[sender] = max(height, getPeerHeight(sender))
+		if poll.heights[sender] = max(height, getPeerHeight(sender)); earlier != nil {
+			poll.heights[sender] = min(poll.heights[sender], earlier[sender])
+		}
 	}
 }
 
@@ -184,8 +189,8 @@ func (p *Poll) Tick() {
 		case poll.heights == nil:
 		case p.hasStored(poll.heights):
 			poll.reached, poll.heights = poll.latest, nil
-		case !poll.isCertified:
-			poll.isCertified = hasReached(p.chains, Claim{Heights: poll.heights})
+		case !poll.isLocked:
+			poll.isLocked = hasReached(p.chains, Claim{Heights: poll.heights})
 			p.recordClaim(peer, Claim{Heights: poll.heights})
 		}
 		times[peer], expiries[peer] = p.peers[peer].reached.sentAt, p.peers[peer].reached.expiresAt
@@ -254,13 +259,13 @@ func (p *Poll) sendLatestRequest(peer int) {
 	p.member.Send(peer, &wire.ProgressRequest{Nonce: p.computeNonce(poll), LockedBy: poll.latest.lockedBy})
 }
 
-// repeatRequests asks again the peers whose replies the disk has not reached for some time.
+// repeatRequests asks again the peers whose replies the disk has not reached for some time. It leaves demands half of their rate.
 func (p *Poll) repeatRequests() {
 	now, burst := p.member.Now.Counter, time.Duration(len(p.peers))*demandInterval
 	for offset, firstIndex := 0, p.nextRepeatIndex; offset < len(p.order); offset++ {
 		index := (firstIndex + offset) % len(p.order)
 		if poll := &p.peers[p.order[index]]; poll.heights != nil && now >= poll.repeatAt {
-			if !p.demandRate.TryCharge(now, demandInterval, burst) {
+			if !p.demandRate.TryCharge(now, 2*demandInterval, burst) {
 				return
 			}
 			poll.repeatAt, p.nextRepeatIndex = now+getRepeatInterval(p.member.Roster), index+1

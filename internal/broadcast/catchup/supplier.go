@@ -37,7 +37,7 @@ type Supplier struct {
 	chains Chains
 	// Stored is chains, but has only the links on disk as delivered. The announcements also claim the held ones.
 	Stored Chains
-	// isVoting is true once the member has rejoined, so that its certified heights are evidence.
+	// isVoting is true once the member has rejoined, so that its locked heights are evidence.
 	isVoting func() bool
 	// rotation is a random order of the members, in which they get announcements.
 	rotation      []int
@@ -142,7 +142,9 @@ func (s *Supplier) serveFetch(read Read) {
 		s.supplyCertified(read.Peer, read.Fetch)
 		return
 	}
-	s.pushLocks(read.Peer, read.Fetch)
+	if read.Fetch.Purpose == wire.PurposeCatchUp {
+		s.pushLocks(read.Peer, read.Fetch)
+	}
 	s.hasWaitingFetch[read.Peer] = true
 	s.queue.chargeBytes(read.Peer, getSizeLimit(read.Fetch))
 	s.writes.RunAfterSync(func() {
@@ -176,7 +178,7 @@ func (s *Supplier) pushLocks(peer int, fetch *wire.Fetch) {
 		}
 	}
 	supply := s.tryBuildSupply(peer, &wire.Fetch{Purpose: wire.PurposePush, SizeShift: fetch.SizeShift, Heights: heights})
-	if supply != nil && len(supply.Locks) > 0 && fetch.Purpose == wire.PurposeCatchUp {
+	if supply != nil && len(supply.Locks) > 0 {
 		s.member.Send(peer, supply)
 	}
 }

@@ -38,7 +38,7 @@ func TestSupplierAnnouncesDeliveredHeightsToEveryReachablePeerInTurn(t *testing.
 	roletest.RequireBetween(t, "count of later announcements", len(roletest.TakeSent[*wire.Heads](f)), 10, 100)
 }
 
-func TestSmallGroupTellsEveryPeerItsCertifiedHeightsOnceAPeriod(t *testing.T) {
+func TestSmallGroupTellsEveryPeerItsLockedHeightsOnceAPeriod(t *testing.T) {
 	const memberCount, periodCount = 61, 15
 	f, chains, supplier := newTestedSupplier(t, memberCount)
 	chains.delivered[roletest.Sender], chains.certified[roletest.Sender] = 5, make([]evidence.Delivery, 2)
@@ -81,7 +81,7 @@ func TestFetchIsReadAfterTheSyncAndAStalledSyncAccumulatesNone(t *testing.T) {
 	roletest.RequireElements(t, "further reads", supplier.TakeReads())
 }
 
-func TestCertifiedLinksAreSuppliedUpToACertificate(t *testing.T) {
+func TestLocksAreSuppliedUpToACertificate(t *testing.T) {
 	f, chains, supplier := newTestedSupplier(t, 4)
 	links := f.BuildBatchLinks(f.BuildOpeningLink(roletest.Sender, 1, nil), 5, wire.MaxSupplyBytes>>wire.MaxSizeShift)
 	chains.delivered[roletest.Sender] = 1
@@ -91,8 +91,33 @@ func TestCertifiedLinksAreSuppliedUpToACertificate(t *testing.T) {
 		return roletest.RequireSent[*wire.Supply](f, 1)[0].Message
 	}
 	full, short := fetch(0), fetch(wire.MaxSizeShift)
-	roletest.RequireLinks(t, "links of a full reply", full.Deliveries, links[1:]...)
-	roletest.RequireLinks(t, "links of a short reply", short.Deliveries, links[1:3]...)
+	roletest.RequireLinks(t, "links of a full reply", full.Locks, links[1:]...)
+	roletest.RequireLinks(t, "links of a short reply", short.Locks, links[1:3]...)
 	roletest.RequireElements(t, "values of HasMore", []bool{full.HasMore, short.HasMore}, false, true)
 	roletest.RequireElements(t, "reads", supplier.TakeReads())
+}
+
+func TestHeldLinksAreSuppliedAsDeliveriesAndLocksApart(t *testing.T) {
+	f, chains, supplier := newTestedSupplier(t, 4)
+	links, stored := f.BuildOpeningLinks(roletest.Sender, nil, 2), newFakeChains()
+	chains.delivered[roletest.Sender], chains.certified[roletest.Sender] = 1, f.CertifyChain(links[1])
+	stored.certified[roletest.Sender], supplier.Stored = append(f.ConfirmChain(links[0]), chains.certified[roletest.Sender]...), stored
+	supplier.HandleFetch(roletest.Other, &wire.Fetch{Purpose: wire.PurposeCatchUp, Heights: buildHeights(f, 0)})
+	supply := roletest.RequireSent[*wire.Supply](f, 1)[0].Message
+	roletest.RequireLinks(t, "deliveries", supply.Deliveries, links[0])
+	roletest.RequireLinks(t, "locks", supply.Locks, links[1])
+}
+
+func TestLocksArePushedBesideACatchUpReplyFromTheDisk(t *testing.T) {
+	f, chains, supplier := newTestedSupplier(t, 4)
+	hidden := f.BuildOpeningLink(roletest.Other, 1, nil)
+	chains.delivered[roletest.Sender], chains.certified[roletest.Other] = 1, f.CertifyChain(hidden)
+	chains.certified[roletest.Sender] = f.CertifyChain(f.BuildOpeningLinks(roletest.Sender, nil, 2)[1])
+	supplier.HandleFetch(roletest.Relay, &wire.Fetch{Purpose: wire.PurposeRepair, Heights: buildHeights(f, 0)})
+	roletest.RequireSent[*wire.Supply](f, 0)
+	supplier.HandleFetch(roletest.Relay, &wire.Fetch{Purpose: wire.PurposeCatchUp, Heights: buildHeights(f, 0)})
+	push := roletest.RequireSent[*wire.Supply](f, 1)[0].Message
+	roletest.RequireEqual(t, "purpose", push.Purpose, wire.PurposePush)
+	roletest.RequireLinks(t, "locks", push.Locks, hidden)
+	roletest.RequireEqual(t, "read count", len(supplier.TakeReads()), 2)
 }

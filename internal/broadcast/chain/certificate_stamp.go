@@ -2,15 +2,15 @@ package chain
 
 import "github.com/hillcrest-clearing/quorate/evidence"
 
-// ComputeCertificateStamp returns that of the ready or confirmation certificate of link, or false if it has neither.
+// ComputeCertificateStamp returns the release interval of link, or the stamp of its
+// ready certificate in a three-phase epoch. It returns false if link has neither.
 func ComputeCertificateStamp(roster *evidence.Roster, link evidence.Delivery) (evidence.Stamp, bool) {
-	if link.Certificate == nil {
+	if release := roster.ComputeRelease(link); release != nil {
+		return evidence.Stamp(*release), true
+	}
+	if !roster.IsCertified(link) {
 		return evidence.Stamp{}, false
 	}
-	digest := link.Ready.Digest
-	if roster.IsConfirmed(link) {
-		digest = roster.ComputeConfirmationDigest(digest)
-	}
-	stamp, err := roster.ComputeStamp(link.Certificate, digest)
+	stamp, err := roster.ComputeStamp(link.Certificate, link.Ready.Digest)
 	return stamp, err == nil
 }

@@ -82,26 +82,12 @@ func SelectPrefix(links []evidence.Delivery, maxSize int64) []evidence.Delivery 
 	return links
 }
 
-// IsObsolete reports whether the chain that ends with head includes or excludes entry.
+// IsObsolete reports whether the chain that ends with head includes or excludes entry, a batch or an opening entry.
 func IsObsolete(head evidence.Head, entry evidence.Entry) bool {
-	switch entry := entry.(type) {
-	case *evidence.Batch:
-		return entry.Incarnation < head.Incarnation || entry.FirstSequence <= head.LastSequence
-	case *evidence.Ready:
-		return entry.Incarnation < head.Incarnation || entry.Height <= head.Height
-	default:
-		return entry.GetHeader().Incarnation <= head.Incarnation
+	if batch, isBatch := entry.(*evidence.Batch); isBatch {
+		return batch.Incarnation < head.Incarnation || batch.FirstSequence <= head.LastSequence
 	}
-}
-
-// FindLink returns the element of links whose ready entry has digest, or nil.
-func FindLink(links []*evidence.Link, digest evidence.Digest) *evidence.Link {
-	for _, link := range slices.Backward(links) {
-		if link.Ready.Digest == digest {
-			return link
-		}
-	}
-	return nil
+	return entry.GetHeader().Incarnation <= head.Incarnation
 }
 
 // IsChild reports whether link is a valid successor of parent.
@@ -109,7 +95,7 @@ func IsChild(link, parent *evidence.Link) bool {
 	return link.Ready.Sender == parent.Ready.Sender && link.Extends(parent.GetHead())
 }
 
-// GetTip returns the last ready entry of links, which is not empty.
+// GetTip returns the last header of links, which is not empty.
 func GetTip(links []*evidence.Link) *evidence.Ready { return links[len(links)-1].Ready }
 
 // ComputeHead returns the head after links, which continue from head.

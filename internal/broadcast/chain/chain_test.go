@@ -1,13 +1,13 @@
 package chain_test
 
 import (
-	"fmt"
 	"slices"
 	"testing"
 
 	"github.com/hillcrest-clearing/quorate/evidence"
 	"github.com/hillcrest-clearing/quorate/internal/broadcast/chain"
 	"github.com/hillcrest-clearing/quorate/internal/broadcast/roletest"
+	"github.com/hillcrest-clearing/quorate/internal/testkit/testroster"
 )
 
 // Implicit confirmation makes these limits a part of the format, so the test repeats them.
@@ -30,34 +30,36 @@ func TestEntriesAreObsoleteUpToTheHeadAndBelowItsIncarnation(t *testing.T) {
 	f := roletest.New(t, 4)
 	root := f.BuildOpeningLink(roletest.Sender, 1, nil)
 	links, reopened := f.BuildBatchLinks(root, 3, 1), f.BuildOpeningLink(roletest.Sender, 2, root)
-	listVerdicts := func(head, link *evidence.Link) []bool {
-		return []bool{chain.IsObsolete(head.GetHead(), link.Subject), chain.IsObsolete(head.GetHead(), link.Ready)}
-	}
-	roletest.RequireElements(t, "verdicts on the head", listVerdicts(links[0], links[0]), true, true)
-	roletest.RequireElements(t, "verdicts on its successor", listVerdicts(links[0], links[1]), false, false)
-	roletest.RequireElements(t, "verdicts on its opening link", listVerdicts(links[0], root), true, true)
-	roletest.RequireElements(t, "verdicts on a lower incarnation", listVerdicts(reopened, links[2]), true, true)
-	roletest.RequireElements(t, "verdicts on a higher incarnation", listVerdicts(root, reopened), false, false)
+	isObsolete := func(head, link *evidence.Link) bool { return chain.IsObsolete(head.GetHead(), link.Subject) }
+	roletest.RequireEqual(t, "verdict on the head", isObsolete(links[0], links[0]), true)
+	roletest.RequireEqual(t, "verdict on its successor", isObsolete(links[0], links[1]), false)
+	roletest.RequireEqual(t, "verdict on its opening link", isObsolete(links[0], root), true)
+	roletest.RequireEqual(t, "verdict on a lower incarnation", isObsolete(reopened, links[2]), true)
+	roletest.RequireEqual(t, "verdict on a higher incarnation", isObsolete(root, reopened), false)
 }
 
-func TestChainsAreOrderedByIncarnationAndThenByHeight(t *testing.T) {
+func TestPrefixEndsWithTheFirstCertificateThatReachesTheSize(t *testing.T) {
 	f := roletest.New(t, 4)
-	root := f.BuildOpeningLink(roletest.Sender, 1, nil)
-	links := f.BuildBatchLinks(root, 2, 1)
-	ascending := [][]*evidence.Link{nil, links[:1], links, f.BuildOpeningLinks(roletest.Sender, root, 1)}
-	for index, first := range ascending {
-		for otherIndex, second := range ascending {
-			roletest.RequireEqual(t, fmt.Sprintf("IsHigher(%d, %d)", index, otherIndex), chain.IsHigher(first, second), index > otherIndex)
-		}
+	links := f.BuildBatchLinks(f.BuildOpeningLink(roletest.Sender, 1, nil), 4, 1000)
+	locks := slices.Concat(f.CertifyChain(links[:2]...), f.CertifyChain(links[2]), f.CertifyChain(links[3]))
+	size := chain.EstimateSize(locks[0]) + chain.EstimateSize(locks[1])
+	for maxSize, expected := range map[int64]int{1: 2, size: 2, size + 1: 3, 10 * size: 4} {
+		roletest.RequireEqual(t, "prefix length", len(chain.SelectPrefix(locks, maxSize)), expected)
 	}
+	roletest.RequireEqual(t, "size with a certificate",
+		chain.EstimateSize(locks[1]), chain.EstimateSize(locks[0])+int64(locks[1].Certificate.EstimateSize()))
 }
 
-func TestPrefixEndsWithTheLinkThatReachesTheSize(t *testing.T) {
-	f := roletest.New(t, 4)
-	links := f.CertifyChain(f.BuildBatchLinks(f.BuildOpeningLink(roletest.Sender, 1, nil), 3, 1000)...)
-	size := chain.EstimateSize(links[0])
-	for maxSize, expected := range map[int64]int{1: 1, size: 1, size + 1: 2, 10 * size: 3} {
-		roletest.RequireEqual(t, "prefix length", len(chain.SelectPrefix(links, maxSize)), expected)
+func TestCertificateStampIsTheReleaseOrThatOfAReadyCertificate(t *testing.T) {
+	for _, group := range []*testroster.Group{testroster.NewGroup(4), testroster.NewThreePhaseGroup(4)} {
+		f := roletest.NewInGroup(t, group)
+		link := f.BuildOpeningLink(roletest.Sender, 1, nil)
+		confirmed := f.ConfirmChain(link)[0]
+		stamp, _ := chain.ComputeCertificateStamp(f.Roster, confirmed)
+		roletest.RequireEqual(t, "stamp of a confirmed link", evidence.Interval(stamp), *f.ComputeRelease(confirmed))
+		_, hasStamp := chain.ComputeCertificateStamp(f.Roster, f.CertifyChain(link)[0])
+		roletest.RequireEqual(t, "hasStamp of a lock", hasStamp, !f.IsTwoPhase())
+		_, hasStamp = chain.ComputeCertificateStamp(f.Roster, evidence.Delivery{Link: link})
+		roletest.RequireEqual(t, "hasStamp without a certificate", hasStamp, false)
 	}
-	roletest.RequireEqual(t, "size with a certificate", chain.EstimateSize(links[2]), size+int64(links[2].Certificate.EstimateSize()))
 }

@@ -30,7 +30,7 @@ func TestActionWaitsForEveryEarlierChange(t *testing.T) {
 
 func TestUnsyncedBytesCountPayloadsActionsAndEachCertificateOncePerWrite(t *testing.T) {
 	f := roletest.New(t, 61)
-	certificate := f.BuildOpeningLink(roletest.Sender, 1, nil).Echo
+	certificate := f.Certify(f.GetTime(), f.BuildOpening(roletest.Sender, 1, nil))
 	certificateSize, previous := int64(certificate.EstimateMemory()), int64(0)
 	requireGrowth := func(minimum int64) {
 		t.Helper()

@@ -2,6 +2,7 @@ package rejoin
 
 import (
 	"math"
+	"slices"
 	"testing"
 	"time"
 
@@ -17,6 +18,8 @@ type testedRejoin struct {
 	*Rejoin
 	height        uint64
 	absorbedCount int
+	// isContradicted is true if any chain shows that a tip is outranked.
+	isContradicted bool
 	// fetched is keyed by peer.
 	fetched map[int][]uint64
 	query   evidence.Digest
@@ -26,13 +29,16 @@ func newTestedRejoin(t *testing.T, memberCount int) *testedRejoin {
 	t.Helper()
 	r := &testedRejoin{Fixture: roletest.New(t, memberCount), fetched: map[int][]uint64{}}
 	r.Rejoin = New(r.Member, r.Writes, Ports{
-		GetHead:      func(int) evidence.Head { return evidence.Head{Position: evidence.Position{Height: r.height}} },
-		MergeSummary: func(summary *wire.SenderSummary) bool { return summary.Height <= r.height && len(summary.Tips) == 0 },
+		GetHead: func(int) evidence.Head { return evidence.Head{Position: evidence.Position{Height: r.height}} },
+		MergeSummary: func(summary *wire.SenderSummary) bool {
+			return summary.Height <= r.height && !slices.ContainsFunc(summary.Tips, func(tip wire.Tip) bool { return tip.Height > r.height })
+		},
 		AbsorbLinks: func(links []evidence.Delivery) bool {
 			r.absorbedCount += len(links)
 			return false
 		},
-		IsContradicted: func(int, evidence.Digest, []*evidence.Link) bool { return false },
+		IsContradicted: func(_ int, _ wire.Tip, links []*evidence.Link) bool { return r.isContradicted && len(links) > 0 },
+		GetFinalHeight: func(int) uint64 { return r.height },
 		FetchCertified: func(peer int, heights []uint64) { r.fetched[peer] = heights },
 		MeasureLinks:   func() {},
 	})
@@ -151,8 +157,8 @@ func TestRejoinGivesTheOtherPeersTimeAndWaitsForTheSync(t *testing.T) {
 	roletest.RequireSent[*wire.Query](r.Fixture, 0)
 }
 
-func TestAnswerCountsOnceItsHeadsAreCertifiedHere(t *testing.T) {
-	for _, summary := range []wire.Summary{{Height: 5}, {Height: 5, Promises: make([]*evidence.Opening, 1)}} {
+func TestAnswerCountsOnceItsHeadsAreDeliveredHere(t *testing.T) {
+	for _, summary := range []wire.Summary{{Height: 5}, {Height: 5, Tips: []wire.Tip{{Height: 5}}}} {
 		r := startQuery(t, 4)
 		r.answer(wire.Summary{}, 1)
 		r.answer(summary, 2)
@@ -257,7 +263,7 @@ func TestRejoinRequestsDifferentChainsFromItsPeers(t *testing.T) {
 
 func TestLockRequestsAreBoundedForEachPeerAndWaitForTheHead(t *testing.T) {
 	r := startQuery(t, 61)
-	summary := wire.Summary{Height: 1, Tips: unknownLock.Tips}
+	summary := wire.Summary{Height: 1, Tips: []wire.Tip{{Height: 2}}}
 	r.HandleAnswer(1, &wire.Answer{Nonce: r.query, Report: wire.BuildReport(r.GetMemberCount(), func(int) wire.Summary { return summary })})
 	r.RunTicks(2*r.Member.GetReplyTimeout(), r.Tick)
 	roletest.RequireSent[*wire.LockRequest](r.Fixture, 0)
@@ -326,7 +332,9 @@ func TestQueryStartsOnceAllPeersAreConnectedOrNoneIsNew(t *testing.T) {
 func TestLockReplyForASummaryWithoutTipsIsHandled(t *testing.T) {
 	r := startQuery(t, 4)
 	r.answer(wire.Summary{}, 1)
-	r.answer(wire.Summary{Height: 5, Promises: make([]*evidence.Opening, 1)}, 2)
+	r.answer(unknownLock, 2)
+	r.HandleLockReply(2, &wire.LockReply{Nonce: r.query, Sender: roletest.Sender, Summary: wire.Summary{Height: 5}})
+	r.requireComplete(false)
 	r.HandleLockReply(2, &wire.LockReply{Nonce: r.query, Sender: roletest.Sender})
 	r.requireComplete(true)
 }
@@ -367,4 +375,19 @@ func TestQueryWithEnoughMergedAnswersDoesNotExpire(t *testing.T) {
 	r.answer(wire.Summary{}, 1, 2)
 	r.requireComplete(true)
 	roletest.RequireEqual(t, "count of retained answers", len(r.answers), 0)
+}
+
+func TestTipCountsAsMergedOnceItsChainShowsThatItIsOutranked(t *testing.T) {
+	for _, isContradicted := range []bool{false, true} {
+		r := startQuery(t, 4)
+		r.isContradicted = isContradicted
+		r.answer(wire.Summary{}, 1)
+		r.answer(unknownLock, 2)
+		reply := &wire.LockReply{Nonce: r.query, Sender: roletest.Sender, Summary: unknownLock}
+		r.HandleLockReply(2, reply)
+		r.requireComplete(false)
+		reply.Chain = r.CertifyChain(r.BuildOpeningLink(roletest.Sender, 1, nil))
+		r.HandleLockReply(2, reply)
+		r.requireComplete(isContradicted)
+	}
 }

@@ -12,10 +12,10 @@ import (
 type testedReporter struct {
 	*roletest.Fixture
 	*Reporter
-	isWaiting, isOffloaded bool
-	summarizeCount         int
-	links                  []*evidence.Link
-	tips                   []wire.Tip
+	isWaiting      bool
+	summarizeCount int
+	links          []*evidence.Link
+	tips           []wire.Tip
 }
 
 func newTestedReporter(t *testing.T, memberCount int) *testedReporter {
@@ -29,7 +29,7 @@ func newTestedReporter(t *testing.T, memberCount int) *testedReporter {
 			r.summarizeCount++
 			return wire.Summary{Height: 7, Tips: r.tips}
 		},
-		ReadChain: func(int, evidence.Digest) ([]*evidence.Link, bool) { return r.links, !r.isOffloaded },
+		GetLocks: func(int) []evidence.Delivery { return r.CertifyChain(r.links...) },
 	})
 	return r
 }
@@ -63,48 +63,15 @@ func TestManyQueriesShareOneReport(t *testing.T) {
 	roletest.RequireSent[*wire.Answer](r.Fixture, 1)
 }
 
-func TestLocksAreReportedToARejoinAndToTheirSender(t *testing.T) {
+func TestLockReplyHasTheChainOnlyIfItsSummaryHasTips(t *testing.T) {
 	r := newTestedReporter(t, 4)
-	r.HandleLockRequest(roletest.Other, &wire.LockRequest{Sender: roletest.Sender})
-	roletest.RequireSent[*wire.LockReply](r.Fixture, 0)
-	r.HandleLockRequest(roletest.Sender, &wire.LockRequest{Sender: roletest.Sender})
-	r.HandleLockRequest(roletest.Other, &wire.LockRequest{Nonce: evidence.Digest{1}, Sender: roletest.Sender})
-	for _, reply := range roletest.RequireSent[*wire.LockReply](r.Fixture, 2) {
-		roletest.RequireLinks(t, "links", reply.Message.Chain, r.links...)
-		roletest.RequireEqual(t, "process id", reply.Message.ProcessID, r.Member.ProcessID)
-	}
-}
-
-func TestSenderGetsNoChainThatItHolds(t *testing.T) {
-	held, other := wire.Tip{Digest: evidence.Digest{1}}, wire.Tip{Digest: evidence.Digest{2}}
-	for name, test := range map[string]struct {
-		nonce     evidence.Digest
-		tips      []wire.Tip
-		linkCount int
-	}{
-		"its own tip": {tips: []wire.Tip{held}},
-		"another tip": {tips: []wire.Tip{other}, linkCount: 2},
-		"both tips":   {tips: []wire.Tip{held, other}, linkCount: 2},
-		"a rejoin":    {nonce: evidence.Digest{1}, tips: []wire.Tip{held}, linkCount: 2},
-	} {
-		r := newTestedReporter(t, 4)
-		r.tips = test.tips
-		r.HandleLockRequest(roletest.Sender, &wire.LockRequest{Nonce: test.nonce, Sender: roletest.Sender, Tip: held.Digest})
-		reply := roletest.RequireSent[*wire.LockReply](r.Fixture, 1)[0].Message
-		roletest.RequireEqual(t, name+": link count", len(reply.Chain), test.linkCount)
-	}
-}
-
-func TestLockRequestsWaitForTheirLoadInABoundedQueue(t *testing.T) {
-	r := newTestedReporter(t, 4)
-	r.isOffloaded = true
-	for index := range byte(100) {
-		r.HandleLockRequest(roletest.Other, &wire.LockRequest{Nonce: evidence.Digest{1, index}, Sender: roletest.Sender})
-		r.HandleLockRequest(roletest.Relay, &wire.LockRequest{Nonce: evidence.Digest{1}, Sender: roletest.Other})
-	}
-	r.isOffloaded = false
-	for _, step := range [][2]int{{roletest.Sender, maxLockRequestsPerPeer}, {roletest.Sender, 0}, {roletest.Other, 1}} {
-		r.ReplayRequests(step[0])
-		roletest.RequireSent[*wire.LockReply](r.Fixture, step[1])
-	}
+	request := &wire.LockRequest{Nonce: evidence.Digest{1}, Sender: roletest.Sender}
+	r.HandleLockRequest(roletest.Other, request)
+	r.tips = unknownLock.Tips
+	r.HandleLockRequest(roletest.Other, request)
+	replies := roletest.RequireSent[*wire.LockReply](r.Fixture, 2)
+	roletest.RequireLinks(t, "links without tips", replies[0].Message.Chain)
+	roletest.RequireLinks(t, "links", replies[1].Message.Chain, r.links...)
+	roletest.RequireEqual(t, "nonce", replies[1].Message.Nonce, request.Nonce)
+	roletest.RequireEqual(t, "process id", replies[1].Message.ProcessID, r.Member.ProcessID)
 }

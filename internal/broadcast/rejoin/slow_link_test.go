@@ -166,20 +166,13 @@ func TestRepliesOfALiarDoNotAccumulateToABurstOfLockRequests(t *testing.T) {
 	roletest.RequireBetween(t, "count of requests to honest peers", r.runEarlyLiar(5*r.Member.GetReplyTimeout(), -1), 1, 3)
 }
 
-// A faulty sender can evict its chain from the pool before the next tick.
-func TestChainOfAReplyToAnEarlierQueryIsMergedAtOnce(t *testing.T) {
+func TestChainOfAReplyToAnEarlierQueryIsMerged(t *testing.T) {
 	r := startQuery(t, 4)
 	earlierNonce := r.query
 	r.waitForQuery()
+	r.ports.MergeSummary = func(*wire.SenderSummary) bool { return r.absorbedCount > 0 }
 	r.answer(unknownLock, 1, 2)
-	isPooled := true
-	r.ports.MergeSummary = func(summary *wire.SenderSummary) bool {
-		if isPooled {
-			summary.Tips = nil
-		}
-		return len(summary.Tips) == 0
-	}
+	r.requireComplete(false)
 	r.HandleLockReply(3, &wire.LockReply{Nonce: earlierNonce, Sender: roletest.Sender, Chain: unknownChain})
-	isPooled = false
 	r.requireComplete(true)
 }

@@ -122,16 +122,15 @@ func (r *Relay) HandleSubmit(sender int, submit *wire.Submit) {
 	}
 }
 
-// HandleLocked follows a certificate that has locked a link of sender. The voters may lack one that is not this relay's.
-func (r *Relay) HandleLocked(sender int, certificate *evidence.Certificate) {
-	isOwn := certificate.Relay == r.member.Self
-	if !isOwn && !r.isGroupRelay {
-		return
-	}
-	r.QueueConfirmation(sender)
-	if queued := &r.queue.senders[sender]; isOwn {
+// HandleLocked follows a certificate that has locked link. The voters may lack one that is not this relay's.
+// After its own it confirms that link, since a faulty sender can have shown a descendant to this member alone.
+func (r *Relay) HandleLocked(link *evidence.Link, certificate *evidence.Certificate) {
+	queued := &r.queue.senders[link.Ready.Sender]
+	if certificate.Relay == r.member.Self {
+		r.QueueLinkConfirmation(link.Ready.Sender, max(queued.stepHeight, link.Ready.Height))
 		queued.needsRepetition = false
-	} else {
+	} else if r.isGroupRelay {
+		r.QueueConfirmation(link.Ready.Sender)
 		queued.hasForeignLock = true
 	}
 }

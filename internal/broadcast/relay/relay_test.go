@@ -8,7 +8,6 @@ import (
 	"github.com/hillcrest-clearing/quorate/evidence"
 	"github.com/hillcrest-clearing/quorate/internal/broadcast/chain"
 	"github.com/hillcrest-clearing/quorate/internal/broadcast/local"
-	"github.com/hillcrest-clearing/quorate/internal/broadcast/pool"
 	"github.com/hillcrest-clearing/quorate/internal/broadcast/roletest"
 	"github.com/hillcrest-clearing/quorate/internal/broadcast/voter"
 	"github.com/hillcrest-clearing/quorate/internal/wire"
@@ -18,31 +17,40 @@ import (
 type testedRelay struct {
 	*roletest.Fixture
 	*Relay
+	state   *voter.State
 	ledger  *voter.Ledger
+	voter   *voter.Voter
 	exposed []int
 	// roots is indexed by sender. It has the delivered opening links.
 	roots []*evidence.Link
 }
 
-func (*testedRelay) HandleCertified(*evidence.Link) {}
+func (*testedRelay) HandleConfirmed(*evidence.Link) {}
 func (*testedRelay) HandleDelivered(*evidence.Link) {}
 
 // newSuccessor returns a Relay that is not the group's yet.
 func newSuccessor(t *testing.T, memberCount int) *testedRelay {
 	t.Helper()
 	r := &testedRelay{Fixture: roletest.New(t, memberCount)}
-	candidates := pool.New(r.Member)
-	state := voter.NewState(r.Member, r.Writes, candidates, make([]evidence.Head, memberCount))
-	r.ledger = voter.NewLedger(state, nil, r, nil)
+	r.state = voter.NewState(r.Member, r.Writes, make([]evidence.Head, memberCount), nil)
+	r.ledger = voter.NewLedger(r.state, r)
+	r.voter = voter.NewVoter(r.state, voter.Ports{
+		IsVoting:     func() bool { return true },
+		IsGroupRelay: func(member int) bool { return member == roletest.Self && r.isGroupRelay },
+		PassVote:     func(_ int, vote *wire.Vote) { r.HandleVote(vote) },
+	})
 	r.Relay = New(r.Member, Ports{
-		Chains: state, Pool: candidates, AbsorbLinks: r.ledger.AbsorbLinks,
-		Voter:     voter.NewVoter(state, func() bool { return true }, func(_ int, vote *wire.Vote) { r.HandleVote(vote) }),
+		Chains: r.state, Voter: r.voter, AbsorbLinks: r.ledger.AbsorbLinks,
+		HandleBlock: func(block *wire.Block) {
+			r.ledger.HandleBlock(block, true)
+			r.voter.HandleBlock(block)
+		},
 		IsExposed: func(member int) bool { return slices.Contains(r.exposed, member) },
 	})
 	for sender := range memberCount {
 		root := r.BuildOpeningLink(sender, 1, nil)
 		r.roots = append(r.roots, root)
-		r.ledger.AbsorbLinks([]evidence.Delivery{{Link: root, Certificate: r.Confirm(r.GetTime(), root.Ready)}})
+		r.ledger.AbsorbLinks(r.ConfirmChain(root))
 	}
 	return r
 }
@@ -57,9 +65,10 @@ func startRelay(t *testing.T, memberCount int) *testedRelay {
 
 // runFor calls Run now, and at each deadline within duration.
 func (r *testedRelay) runFor(duration time.Duration) {
-	for end := r.Member.Now.Counter + duration; ; r.AdvanceTime(max(1, min(end, r.GetDeadline())-r.Member.Now.Counter)) {
+	for end := r.Member.Now.Counter + duration; ; r.AdvanceTime(max(1, min(end, r.GetDeadline(), r.voter.GetDeadline())-r.Member.Now.Counter)) {
 		r.Run()
-		if r.SyncWrite(); r.Member.Now.Counter >= end {
+		r.SyncWrite()
+		if r.voter.Run(); r.Member.Now.Counter >= end {
 			return
 		}
 	}
@@ -91,8 +100,13 @@ func (r *testedRelay) requireNoBlock(duration time.Duration) {
 	roletest.RequireSent[*wire.Block](r.Fixture, 0)
 }
 
+// vote is that of a member that has held block since its round.
 func (r *testedRelay) vote(block *wire.Block, member int, rejected ...int) {
-	vote := evidence.Vote{Voter: member, Interval: r.Member.Now.Time}
+	r.voteAt(block.Round, block, member, rejected...)
+}
+
+func (r *testedRelay) voteAt(arrival evidence.Time, block *wire.Block, member int, rejected ...int) {
+	vote := evidence.Vote{Voter: member, Interval: evidence.Interval{Earliest: arrival, Latest: arrival}}
 	for _, index := range rejected {
 		vote.Reject(index)
 	}
@@ -110,12 +124,75 @@ func (r *testedRelay) takeUnverified(expectedCount int) []*evidence.Certificate 
 // certify has a quorum accept all of block.
 func (r *testedRelay) certify(block *wire.Block) *evidence.Certificate {
 	r.T.Helper()
-	for member := 1; member < r.GetQuorumSize(); member++ {
+	for member := range r.GetQuorumSize() {
 		r.vote(block, member)
 	}
+	return r.verifyCertificate()
+}
+
+// verifyCertificate requires one new certificate, finds it valid, and applies it.
+func (r *testedRelay) verifyCertificate() *evidence.Certificate {
+	r.T.Helper()
 	certificate := r.takeUnverified(1)[0]
 	r.HandleVerdict(certificate, nil)
+	r.ledger.HandleCertificate(certificate, true)
 	return certificate
+}
+
+// lock gives the member links with another relay's echo certificate, and returns the last.
+func (r *testedRelay) lock(links ...*evidence.Link) *evidence.Link {
+	r.AdvanceTime(r.Limits.StampWindow)
+	r.ledger.AbsorbLinks(r.CertifyChain(links...))
+	return links[len(links)-1]
+}
+
+func (r *testedRelay) buildLinks(sender, count int) []*evidence.Link {
+	return r.BuildBatchLinks(r.roots[sender], count, 1)
+}
+
+// listEntries returns the subjects of the fresh links of blocks.
+func listEntries(blocks ...*wire.Block) (entries []evidence.Entry) {
+	for _, block := range blocks {
+		for _, link := range block.Proposed {
+			entries = append(entries, link.Subject)
+		}
+	}
+	return entries
+}
+
+func listConfirmed(blocks ...*wire.Block) (digests []evidence.Digest) {
+	for _, block := range blocks {
+		for _, confirmation := range block.Confirmations {
+			digests = append(digests, confirmation.Ready)
+		}
+	}
+	return digests
+}
+
+// rejectBlocks runs for duration, while a quorum's peers reject all items.
+func (r *testedRelay) rejectBlocks(duration time.Duration) (blocks []*wire.Block) {
+	r.RunTicks(duration, func() {
+		r.runFor(0)
+		for _, sent := range roletest.TakeSent[*wire.Block](r.Fixture) {
+			blocks = append(blocks, sent.Message)
+			r.rejectItems(sent.Message, func(int) bool { return true })
+		}
+	})
+	return blocks
+}
+
+func (r *testedRelay) rejectItems(block *wire.Block, isRejected func(index int) bool) {
+	r.T.Helper()
+	var rejected []int
+	for index := range block.CountItems() {
+		if isRejected(index) {
+			rejected = append(rejected, index)
+		}
+	}
+	for member := 1; member <= r.GetQuorumSize(); member++ {
+		r.vote(block, member, rejected...)
+	}
+	r.verifyCertificate()
 }
 
 // drainBlocks certifies each block at once, until the queue is empty.
@@ -139,7 +216,7 @@ func TestBlockHasOnlyDistinctEntriesThatTheRelayAccepts(t *testing.T) {
 	r.submit(r.roots[roletest.Other].Subject)
 	r.requireNoBlock(time.Second)
 	r.submit(batch, batch, conflicting)
-	roletest.RequireElements(t, "entries", r.takeBlock().Entries, batch)
+	roletest.RequireEqual(t, "entry count", len(r.takeBlock().Proposed), 1)
 	roletest.RequireSent[*wire.LinkRequest](r.Fixture, 0)
 	r.submit(batch)
 	r.requireNoBlock(r.Limits.BlockLifetime / 2)
@@ -156,8 +233,7 @@ func TestRelayWithoutTrustedTimeSendsNoBlock(t *testing.T) {
 
 func TestCertificateLeavesOnlyWithValidVotesOfAQuorum(t *testing.T) {
 	r := startRelay(t, 4)
-	batches := r.buildBatches(roletest.Sender, 2, 1)
-	r.submit(batches[0])
+	r.submit(r.buildBatches(roletest.Sender, 1, 1)...)
 	block := r.takeBlock()
 	r.vote(block, 1)
 	r.vote(block, 1)
@@ -176,7 +252,7 @@ func TestCertificateLeavesOnlyWithValidVotesOfAQuorum(t *testing.T) {
 	roletest.RequireEqual(t, "certificate", roletest.RequireSent[*wire.Certificate](r.Fixture, 1)[0].Message.Certificate, valid)
 
 	// The voter's next vote costs no second check.
-	r.submit(batches[1])
+	r.submit(r.buildBatches(roletest.Other, 1, 1)...)
 	block = r.takeBlock()
 	r.vote(block, 1)
 	r.vote(block, 2)
@@ -205,53 +281,33 @@ func TestRejectedEntryDelaysTheOthersOnlyBrieflyAndGetsItsOwnCertificate(t *test
 		r.submit(disputed, accepted)
 		block := r.takeBlock()
 		r.vote(block, 1)
-		if r.vote(block, 2, slices.Index(block.Entries, disputed)); !isExposed {
+		if r.vote(block, 2, 0); !isExposed {
 			r.takeUnverified(0)
 			r.runFor(r.Member.Timing.TickInterval)
 		}
-		roletest.RequireEqual(t, "certification", r.Certifies(r.takeUnverified(1)[0], accepted.GetHeader().Digest), true)
+		roletest.RequireEqual(t, "certification", r.Certifies(r.takeUnverified(1)[0], block.Header.Entries[1]), true)
 		if r.vote(block, 3); isExposed {
 			r.takeUnverified(0)
 		} else {
-			roletest.RequireEqual(t, "later certification", r.Certifies(r.takeUnverified(1)[0], disputed.GetHeader().Digest), true)
+			roletest.RequireEqual(t, "later certification", r.Certifies(r.takeUnverified(1)[0], block.Header.Entries[0]), true)
 		}
 	}
-}
-
-func TestFailedItemIsRetriedWithItsLinksAtABoundedRate(t *testing.T) {
-	r := startRelay(t, 4)
-	links := r.BuildBatchLinks(r.roots[roletest.Sender], 2, 1)
-	r.ledger.AbsorbLinks(append(r.CertifyChain(links[0]), evidence.Delivery{Link: links[1]}))
-	r.QueueConfirmation(roletest.Sender)
-	r.QueueConfirmation(roletest.Other)
-	r.submit(links[1].Ready)
-	var blocks []*wire.Block
-	r.RunTicks(2*time.Second, func() {
-		r.runFor(0)
-		for _, sent := range roletest.TakeSent[*wire.Block](r.Fixture) {
-			blocks = append(blocks, sent.Message)
-			r.vote(sent.Message, 1, 0, 1)
-			r.vote(sent.Message, 2, 0, 1)
-			r.HandleVerdict(r.takeUnverified(1)[0], nil)
-		}
-	})
-	roletest.RequireBetween(t, "block count", len(blocks), 2, 20)
-	roletest.RequireLinks(t, "links of the retry", blocks[1].Links, links...)
-	roletest.RequireElements(t, "entries of the retry", blocks[1].Entries, evidence.Entry(links[1].Ready))
-	roletest.RequireElements(t, "confirmations of the retry", blocks[1].Confirmations,
-		wire.Confirmation{Sender: roletest.Sender, Ready: links[0].Ready.Digest})
 }
 
 func TestRelayRequestsAndAttachesAMissingLink(t *testing.T) {
 	r := startRelay(t, 4)
-	link := r.BuildBatchLinks(r.roots[roletest.Sender], 1, 1)[0]
-	for _, entry := range []evidence.Entry{link.Ready, r.BuildOpening(roletest.Sender, 2, link)} {
-		r.submit(entry)
+	links := r.buildLinks(roletest.Sender, 9)
+	for _, entries := range [][]evidence.Entry{
+		listEntries(&wire.Block{Items: wire.Items{Proposed: links[1:]}}), {r.BuildOpening(roletest.Sender, 2, links[0])},
+	} {
+		r.submit(entries...)
 		r.requireNoBlock(time.Second)
 		roletest.RequireEqual(t, "asked member", roletest.RequireSent[*wire.LinkRequest](r.Fixture, 1)[0].To, roletest.Sender)
 	}
-	r.HandleSubmit(roletest.Sender, &wire.Submit{Entries: []evidence.Entry{link.Ready}, Links: []evidence.Delivery{{Link: link}}})
-	roletest.RequireLinks(t, "attached links", r.takeBlock().Links, link)
+	r.HandleSubmit(roletest.Sender, &wire.Submit{Entries: []evidence.Entry{links[1].Subject}, Locks: r.CertifyChain(links[0])})
+	block := r.takeBlock()
+	roletest.RequireLinks(t, "attached links", block.Locks, links[0])
+	roletest.RequireElements(t, "entries", listEntries(block), links[1].Subject)
 }
 
 // Without a limit, the links of ten senders could make a block larger than the transport's largest message.
@@ -260,15 +316,17 @@ func TestLinksBeyondTheLimitWaitForTheNextBlock(t *testing.T) {
 	r := startRelay(t, memberCount)
 	for sender := 1; sender < memberCount; sender++ {
 		links := r.BuildBatchLinks(r.roots[sender], 6, evidence.MaxBodySize)
-		r.HandleSubmit(sender, &wire.Submit{Entries: []evidence.Entry{links[0].Ready}, Links: chain.WrapLinks(links)})
+		for _, link := range links {
+			r.HandleSubmit(sender, &wire.Submit{Locks: r.CertifyChain(link)})
+		}
 	}
 	entryCount := 0
 	for _, block := range r.drainBlocks() {
 		roletest.RequireBetween(t, "block size", len(wire.Append(nil, block)), 0, 1<<20)
-		roletest.RequireEqual(t, "link count", len(block.Links), len(block.Entries))
-		entryCount += len(block.Entries)
+		roletest.RequireEqual(t, "link count", len(block.Locks), len(block.Confirmations))
+		entryCount += len(block.Confirmations)
 	}
-	roletest.RequireEqual(t, "entry count", entryCount, memberCount-1)
+	roletest.RequireEqual(t, "confirmation count", entryCount, memberCount-1)
 }
 
 func TestBulkSendersTakeTurnsAndSmallEntriesGoFirst(t *testing.T) {
@@ -279,18 +337,16 @@ func TestBulkSendersTakeTurnsAndSmallEntriesGoFirst(t *testing.T) {
 	}
 	small := r.buildBatches(bulkSenderCount+1, 1, 1)[0]
 	r.submit(small)
-	var senders []int
+	counts := make([]int, bulkSenderCount+1)
 	for _, block := range r.drainBlocks() {
 		roletest.RequireBetween(t, "block size", len(wire.Append(nil, block)), 0, 1<<20)
-		for _, entry := range block.Entries {
-			senders = append(senders, entry.GetHeader().Sender)
+		for _, link := range block.Proposed {
+			counts[link.Ready.Sender-1]++
 		}
+		roletest.RequireEqual(t, "small batch count", counts[bulkSenderCount], 1)
+		roletest.RequireBetween(t, "lead of a bulk sender", slices.Max(counts[:bulkSenderCount])-slices.Min(counts[:bulkSenderCount]), 0, 1)
 	}
-	roletest.RequireEqual(t, "first sender", senders[0], bulkSenderCount+1)
-	roletest.RequireEqual(t, "bulk batch count", len(senders)-1, bulkSenderCount*batchCount)
-	for round := range slices.Chunk(senders[1:], bulkSenderCount) {
-		roletest.RequireElements(t, "senders of a round", slices.Sorted(slices.Values(round)), 1, 2, 3)
-	}
+	roletest.RequireElements(t, "batch counts", counts, batchCount, batchCount, batchCount, 1)
 }
 
 func TestOneSendersQueueAndShareOfABlockAreBounded(t *testing.T) {
@@ -301,33 +357,30 @@ func TestOneSendersQueueAndShareOfABlockAreBounded(t *testing.T) {
 	roletest.RequireBetween(t, "queued bytes", r.queue.senders[roletest.Other].bytes, 1, r.Limits.WindowBytes)
 	r.runFor(0)
 	block := roletest.TakeSent[*wire.Block](r.Fixture)[0].Message
-	roletest.RequireBetween(t, "entry count", len(block.Entries), 1, chain.MaxBatchCount/2)
+	roletest.RequireBetween(t, "entry count", len(block.Proposed), 1, chain.MaxBatchCount/2)
 }
 
 func TestBlockHasAtMostTheLargestNumberOfEntries(t *testing.T) {
-	const memberCount, linkCount = 21, chain.MaxLength
+	const batchCount = 4
+	memberCount := evidence.MaxBlockEntryCount/batchCount + 1
 	r := startRelay(t, memberCount)
+	r.pacer.byteLimit = maxBlockBytes
 	for sender, root := range r.roots {
-		links := r.BuildOpeningLinks(sender, root, 1)
-		r.ledger.AbsorbLinks(r.CertifyChain(links...))
-		r.QueueConfirmation(sender)
-		links = r.BuildOpeningLinks(sender, links[0], linkCount)
-		r.ledger.AbsorbLinks(chain.WrapLinks(links))
-		for _, link := range links {
-			r.submit(link.Ready)
+		for head := root.GetHead(); head.LastSequence < batchCount; head.LastSequence++ {
+			r.submit(r.SignBatch(sender, head, r.GetTime(), evidence.Content{}))
 		}
 	}
-	itemCount := 0
-	for _, block := range r.drainBlocks() {
+	blocks := r.drainBlocks()
+	for _, block := range blocks {
 		roletest.RequireEqual(t, "IsWellFormed", block.Header.IsWellFormed(), true)
-		itemCount += len(block.Header.Entries)
 	}
-	roletest.RequireEqual(t, "item count", itemCount, memberCount*(linkCount+1))
+	roletest.RequireBetween(t, "item count of the first block", blocks[0].CountItems(), wire.MaxBlockItemCount-2, wire.MaxBlockItemCount)
+	roletest.RequireEqual(t, "entry count", len(listEntries(blocks...)), memberCount*batchCount)
 }
 
 func TestSuccessorKeepsSubmissionsForItsTermAndConfirmsWhatIsLeft(t *testing.T) {
 	r := newSuccessor(t, 4)
-	batches := r.buildBatches(roletest.Sender, 3, 1)
+	batches := slices.Concat(r.buildBatches(roletest.Relay, 1, 1), r.buildBatches(roletest.Sender, 2, 1))
 	r.submit(batches[0])
 	r.StartTerm(false)
 	r.submit(batches[1])
@@ -335,7 +388,7 @@ func TestSuccessorKeepsSubmissionsForItsTermAndConfirmsWhatIsLeft(t *testing.T) 
 	r.requireNoBlock(time.Second)
 	r.StartTerm(true)
 	block := r.takeBlock()
-	roletest.RequireElements(t, "entries", block.Entries, batches[1])
+	roletest.RequireElements(t, "entries", listEntries(block), batches[1])
 	roletest.RequireEqual(t, "confirmation count", len(block.Confirmations), 1)
 	r.submit(batches[2])
 	r.StartTerm(false)
@@ -347,7 +400,7 @@ func TestMembersThatRelayForThemselvesShareOneRate(t *testing.T) {
 		r := newSuccessor(t, 7)
 		r.Member.CycleTime = 50 * time.Millisecond
 		for _, relay := range otherRelays {
-			r.ObserveBlock(wire.NewBlock(r.Roster, relay, 0, nil), false)
+			r.ObserveBlock(wire.NewBlock(r.Roster, relay, 0, wire.Items{}), false)
 		}
 		batches, startedAt := r.buildBatches(roletest.Self, 2, 1), r.Member.Now.Counter
 		r.submit(batches[0])
@@ -365,10 +418,9 @@ func TestMembersThatRelayForThemselvesShareOneRate(t *testing.T) {
 func TestBlocksOverlapOnlyOverADistance(t *testing.T) {
 	r := startRelay(t, 4)
 	r.Member.Distance = 100 * time.Millisecond
-	batches := r.buildBatches(roletest.Sender, 2, 1)
-	r.submit(batches[0])
+	r.submit(r.buildBatches(roletest.Sender, 1, 1)...)
 	r.takeBlock()
-	r.submit(batches[1])
+	r.submit(r.buildBatches(roletest.Other, 1, 1)...)
 	r.runFor(r.Member.Distance / 2)
 	roletest.RequireSent[*wire.Block](r.Fixture, 1)
 }
@@ -387,7 +439,7 @@ func TestBlockSizeFollowsTheTimeToAQuorum(t *testing.T) {
 			r.certify(block)
 			r.Member.Now.HasTime = true
 			r.runFor(0)
-			entryCount = len(block.Entries)
+			entryCount = len(block.Proposed)
 		}
 		return entryCount
 	}
@@ -404,8 +456,7 @@ func TestQueueHasSpaceAgainAfterABlockButKeepsToTheSendersRate(t *testing.T) {
 		if r.submit(link.Subject); r.queue.bytes == 0 {
 			break
 		}
-		r.certify(r.takeBlock())
-		r.ledger.AbsorbLinks(r.CertifyChain(link))
+		link = r.drainBlocks()[0].Proposed[0]
 		roletest.RequireEqual(t, "queued bytes", r.queue.bytes, 0)
 		size += evidence.MaxBodySize
 	}
@@ -422,14 +473,15 @@ func TestEverySmallSenderIsServedBeforeAnyIsServedAgain(t *testing.T) {
 	bulk := r.buildBatches(roletest.Self, 1, chain.BulkBatchSize)[0]
 	r.submit(bulk)
 	blocks, lastBlocks := r.drainBlocks(), map[int]int{}
-	roletest.RequireEqual(t, "bulk batch in the first block", slices.Contains(blocks[0].Entries, bulk), true)
+	roletest.RequireEqual(t, "bulk batch in the first block", slices.Contains(listEntries(blocks[0]), bulk), true)
 	for index, block := range blocks {
-		for _, entry := range block.Entries {
-			sender := entry.GetHeader().Sender
-			if previous, isServed := lastBlocks[sender]; isServed && previous != index {
-				roletest.RequireEqual(t, "count of served senders", len(lastBlocks), memberCount)
-			}
-			lastBlocks[sender] = index
+		hasRepeatedSender := false
+		for _, link := range block.Proposed {
+			previous, isServed := lastBlocks[link.Ready.Sender]
+			hasRepeatedSender, lastBlocks[link.Ready.Sender] = hasRepeatedSender || isServed && previous != index, index
+		}
+		if hasRepeatedSender {
+			roletest.RequireEqual(t, "count of served senders", len(lastBlocks), memberCount)
 		}
 	}
 }
@@ -477,10 +529,11 @@ func TestCongestedRelayWaitsForAnOverdueTimeRound(t *testing.T) {
 func TestFirstBlockIsSizedByThePredecessors(t *testing.T) {
 	countEntries := func(observedCount int) int {
 		r := newSuccessor(t, 4)
-		r.ObserveBlock(wire.NewBlock(r.Roster, roletest.Relay, 0, r.buildBatches(roletest.Other, observedCount, chain.BulkBatchSize)), true)
+		items := wire.Items{Proposed: r.BuildBatchLinks(r.roots[roletest.Other], observedCount, chain.BulkBatchSize)}
+		r.ObserveBlock(wire.NewBlock(r.Roster, roletest.Relay, 0, items), true)
 		r.submit(r.buildBatches(roletest.Sender, 7, chain.BulkBatchSize)...)
 		r.StartTerm(true)
-		return len(r.takeBlock().Entries)
+		return len(listEntries(r.takeBlock()))
 	}
 	roletest.RequireBetween(t, "entry count after a small block", countEntries(1), 1, 4)
 	roletest.RequireEqual(t, "entry count after a large block", countEntries(8), 7)
@@ -509,28 +562,10 @@ func TestEveryVerifiedCertificateLeavesOnceAndDeadlinesWakeTheRelay(t *testing.T
 	roletest.RequireBetween(t, "time to the next block", r.GetDeadline()-r.Member.Now.Counter, 1, r.Limits.BlockLifetime/2)
 }
 
-func TestSenderThatKeepsRepeatingIsLimitedAndDelaysNobody(t *testing.T) {
-	r := startRelay(t, 4)
-	repeated := r.buildBatches(roletest.Sender, 1, evidence.MaxBodySize)[0]
-	blockCount := 0
-	for range 20 {
-		r.submit(repeated)
-		blockCount += len(r.drainBlocks())
-	}
-	roletest.RequireBetween(t, "block count", blockCount, 2, 5)
-	disputed := r.BuildOpening(roletest.Sender, 2, r.roots[roletest.Sender])
-	r.submit(disputed, r.buildBatches(roletest.Other, 1, 1)[0])
-	block := r.takeBlock()
-	r.vote(block, 1)
-	r.vote(block, 2, slices.Index(block.Entries, evidence.Entry(disputed)))
-	r.takeUnverified(1)
-}
-
 // No quorum accepts both items, and the votes arrive in descending order.
 func TestCertificateCombinesVotesThatRejectDifferentItems(t *testing.T) {
 	r := startRelay(t, 4)
-	r.ledger.AbsorbLinks(r.CertifyChain(r.BuildBatchLinks(r.roots[roletest.Other], 1, 1)...))
-	r.QueueConfirmation(roletest.Other)
+	r.lock(r.buildLinks(roletest.Other, 1)...)
 	r.submit(r.buildBatches(roletest.Sender, 1, 1)...)
 	block := r.takeBlock()
 	r.vote(block, 3, 0)
@@ -540,34 +575,6 @@ func TestCertificateCombinesVotesThatRejectDifferentItems(t *testing.T) {
 	roletest.RequireElements(t, "certifications", []bool{r.CertifiesIndex(certificate, 0), r.CertifiesIndex(certificate, 1)}, true, true)
 	_, err := wire.Decode(r.Roster, roletest.Self, wire.Append(nil, &wire.Certificate{Certificate: certificate}))
 	roletest.RequireEqual(t, "error of Decode", err, nil)
-}
-
-func TestOnlyFailedItemsThatAreStillOutstandingAreRetried(t *testing.T) {
-	r := startRelay(t, 7)
-	const failed, exposed, settled, confirmed = 1, 2, 3, 4
-	r.exposed = []int{exposed}
-	own, overtaken := r.buildBatches(failed, 3, 1), r.BuildBatchLinks(r.roots[settled], 1, 1)[0]
-	certified := r.BuildBatchLinks(r.roots[confirmed], 2, 1)
-	r.ledger.AbsorbLinks(r.CertifyChain(certified[0]))
-	r.QueueConfirmation(confirmed)
-	r.submit(append(own, overtaken.Subject, r.buildBatches(exposed, 1, 1)[0])...)
-	block := r.takeBlock()
-	r.ledger.AbsorbLinks(r.CertifyChain(overtaken))
-	r.ledger.AbsorbLinks(r.CertifyChain(certified[1]))
-	var rejected []int
-	for index, digest := range block.Header.Entries {
-		if digest != own[0].GetHeader().Digest {
-			rejected = append(rejected, index)
-		}
-	}
-	for member := 1; member < r.GetQuorumSize(); member++ {
-		r.vote(block, member, rejected...)
-	}
-	r.HandleVerdict(r.takeUnverified(1)[0], nil)
-	r.runFor(4 * r.Member.Timing.TickInterval)
-	retry := roletest.RequireSent[*wire.Block](r.Fixture, 1)[0].Message
-	roletest.RequireElements(t, "entries", retry.Entries, own[1:]...)
-	roletest.RequireEqual(t, "confirmation count", len(retry.Confirmations), 0)
 }
 
 func TestRemovedVoteDoesNotCountForAnItem(t *testing.T) {
@@ -580,37 +587,16 @@ func TestRemovedVoteDoesNotCountForAnItem(t *testing.T) {
 	r.vote(block, 3, 0)
 	r.runFor(time.Second)
 	r.HandleVerdict(r.takeUnverified(1)[0], nil)
-	roletest.RequireElements(t, "entries of the retry", r.takeBlock().Entries, block.Entries...)
+	roletest.RequireElements(t, "entries of the retry", listEntries(r.takeBlock()), listEntries(block)...)
 }
 
-func TestCertifiedBulkBatchesWaitForOtherItems(t *testing.T) {
-	const repeaterCount = 3
-	r := startRelay(t, 5)
-	for sender := 1; sender <= repeaterCount; sender++ {
-		batch := r.buildBatches(sender, 1, evidence.MaxBodySize)[0]
-		r.ports.Pool.AddCertificate(r.ports.Chains.AddEntry(batch), r.Certify(r.GetTime(), batch), pool.RelayClass)
-		r.submit(batch)
-	}
-	r.submit(r.buildBatches(repeaterCount+1, 3, chain.BulkBatchSize)...)
-	var senders []int
-	for _, block := range r.drainBlocks() {
-		for _, entry := range block.Entries {
-			senders = append(senders, entry.GetHeader().Sender)
-		}
-	}
-	roletest.RequireElements(t, "senders", senders, 4, 4, 1, 4, 2, 3)
-}
-
-func TestOverdueLinkIsConfirmedBeforeAHeadThatVotersMayLack(t *testing.T) {
-	r := newSuccessor(t, 4)
-	links := r.BuildBatchLinks(r.roots[roletest.Sender], 3, 1)
-	r.ledger.AbsorbLinks(r.CertifyChain(links...))
-	r.QueueLinkConfirmation(roletest.Sender, links[1].Ready.Height)
-	var confirmed []evidence.Digest
-	for _, block := range r.drainBlocks() {
-		confirmed = append(confirmed, block.Confirmations[0].Ready)
-	}
-	roletest.RequireElements(t, "confirmed links", confirmed, links[1].Ready.Digest, links[2].Ready.Digest)
+func TestLockedBulkBatchesTakeNoSpaceInABlock(t *testing.T) {
+	r := startRelay(t, 4)
+	r.submit(r.buildBatches(roletest.Sender, 1, evidence.MaxBodySize)...)
+	block := r.takeBlock()
+	r.certify(block)
+	r.submit(listEntries(block)...)
+	roletest.RequireElements(t, "later entries", listEntries(r.drainBlocks()...))
 }
 
 func TestNewTermDoesNotWaitForTheLostBlockOfAnEarlierOne(t *testing.T) {
@@ -621,7 +607,7 @@ func TestNewTermDoesNotWaitForTheLostBlockOfAnEarlierOne(t *testing.T) {
 	r.StartTerm(false)
 	r.StartTerm(true)
 	r.submit(batches...)
-	roletest.RequireElements(t, "entries", r.takeBlock().Entries, batches...)
+	roletest.RequireElements(t, "entries", listEntries(r.takeBlock()), batches...)
 }
 
 func TestBlockWithoutVotesIsRetriedOnceItHasExpired(t *testing.T) {
@@ -630,5 +616,5 @@ func TestBlockWithoutVotesIsRetriedOnceItHasExpired(t *testing.T) {
 	r.submit(batches...)
 	r.takeBlock()
 	r.requireNoBlock(r.Member.Timing.RejoinWait - r.Member.Timing.TickInterval - time.Millisecond)
-	roletest.RequireElements(t, "entries", r.takeBlock().Entries, batches...)
+	roletest.RequireElements(t, "entries", listEntries(r.takeBlock()), batches...)
 }

@@ -15,7 +15,7 @@ func TestNoBlockFollowsALargeOneOnABlockedUplink(t *testing.T) {
 	r.takeBlock()
 	r.submit(batches[1])
 	r.Member.ProbingUntil = r.Member.Now.Counter
-	r.requireNoBlock(wire.ComputeVotingTime(r.Roster))
+	r.requireNoBlock(r.ComputeVotingTime())
 }
 
 func TestSlowLinksCarryOneBlockAndThenIdle(t *testing.T) {
@@ -32,5 +32,5 @@ func TestSlowLinksCarryOneBlockAndThenIdle(t *testing.T) {
 	r.runFor(quorumTime)
 	roletest.RequireSent[*wire.Block](r.Fixture, 1)
 	r.submit(batches[2])
-	r.requireNoBlock(wire.ComputeVotingTime(r.Roster))
+	r.requireNoBlock(r.ComputeVotingTime())
 }

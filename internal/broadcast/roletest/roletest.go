@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/hillcrest-clearing/quorate/evidence"
+	"github.com/hillcrest-clearing/quorate/internal/broadcast/chain"
 	"github.com/hillcrest-clearing/quorate/internal/broadcast/commit"
 	"github.com/hillcrest-clearing/quorate/internal/broadcast/local"
 	"github.com/hillcrest-clearing/quorate/internal/testkit/testroster"
@@ -39,10 +40,16 @@ type Fixture struct {
 // New returns a Fixture of a group with memberCount members and the default limits.
 func New(tb testing.TB, memberCount int) *Fixture {
 	tb.Helper()
-	f := &Fixture{Group: testroster.NewGroup(memberCount), T: tb, Writes: commit.NewQueue()}
+	return NewInGroup(tb, testroster.NewGroup(memberCount))
+}
+
+// NewInGroup returns a Fixture of group.
+func NewInGroup(tb testing.TB, group *testroster.Group) *Fixture {
+	tb.Helper()
+	f := &Fixture{Group: group, T: tb, Writes: commit.NewQueue()}
 	f.Member = local.NewMember(f.Roster, Self, f.NodeKeys[Self], [32]byte{}, local.Now{HasTime: true})
 	f.Member.RelayTimeout = f.Member.Timing.MinTimeout
-	for peer := range memberCount {
+	for peer := range group.GetMemberCount() {
 		f.Member.SetReachable(peer, true)
 	}
 	f.AdvanceTime(time.Hour)
@@ -91,10 +98,10 @@ func (f *Fixture) BuildBatch(parent *evidence.Link, bodySizes ...int) *evidence.
 	return f.SignBatch(parent.Ready.Sender, parent.GetHead(), f.GetTime()-evidence.Time(f.serial), contents...)
 }
 
-// BuildLink appends subject to parent with a new echo certificate.
+// BuildLink appends subject to parent with a new stamp, which has just begun.
 func (f *Fixture) BuildLink(parent *evidence.Link, subject evidence.Entry) *evidence.Link {
 	f.serial++
-	return f.SignLink(GetHead(parent), subject, f.Certify(f.GetTime()+evidence.Time(f.serial), subject))
+	return f.SignLink(GetHead(parent), subject, f.Certify(f.GetTime()-evidence.Time(f.serial), subject))
 }
 
 // BuildOpeningLink returns the link of a new opening entry.
@@ -120,13 +127,29 @@ func (f *Fixture) BuildOpeningLinks(sender int, parent *evidence.Link, count int
 	return links
 }
 
-// CertifyChain returns links as deliveries, of which the last has a ready certificate.
-func (f *Fixture) CertifyChain(links ...*evidence.Link) (deliveries []evidence.Delivery) {
-	for _, link := range links {
-		deliveries = append(deliveries, evidence.Delivery{Link: link})
-	}
-	deliveries[len(links)-1].Certificate = f.Certify(f.GetTime(), links[len(links)-1].Ready)
+// CertifyChain returns links as locks, of which the last has an echo certificate of the present round, or else a ready certificate.
+func (f *Fixture) CertifyChain(links ...*evidence.Link) []evidence.Delivery {
+	locks := chain.WrapLinks(links)
+	locks[len(links)-1].Certificate = f.CertifyAs(Relay, f.GetTime(), chain.GetTip(links).Digest)
+	return locks
+}
+
+// ConfirmChain returns links as deliveries, of which the last has a confirmation certificate.
+func (f *Fixture) ConfirmChain(links ...*evidence.Link) []evidence.Delivery {
+	deliveries := chain.WrapLinks(links)
+	deliveries[len(links)-1].Certificate = f.Confirm(f.GetTime(), chain.GetTip(links))
 	return deliveries
+}
+
+// CertifyAs returns the certificate of relay's block of digests in round.
+func (f *Fixture) CertifyAs(relay int, round evidence.Time, digests ...evidence.Digest) *evidence.Certificate {
+	certificate := f.CertifyDigests(round, digests...)
+	header := certificate.BlockHeader
+	header.Relay = relay
+	for index := range certificate.Votes {
+		f.SignVote(f.ComputeBlockDigest(&header), &certificate.Votes[index], f.NodeKeys[index])
+	}
+	return f.NewCertificate(header, certificate.Votes)
 }
 
 // GetHead returns the head after link, which is nil for the empty chain.

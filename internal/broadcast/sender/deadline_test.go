@@ -1,7 +1,6 @@
 package sender
 
 import (
-	"slices"
 	"testing"
 	"time"
 
@@ -11,68 +10,50 @@ import (
 
 // proposeWithDeadline proposes a batch whose deadline is one second ahead.
 func (s *testedSender) proposeWithDeadline() *evidence.Batch {
-	batch := s.propose(1)
-	s.proposals[len(s.proposals)-1].notAfter = s.Member.Now.Time.Latest.Add(time.Second)
-	return batch
+	return s.proposeIn(s.GetWindow().Incarnation, 1, s.Member.Now.Time.Latest.Add(time.Second))
 }
 
-func (s *testedSender) requireWithdrawn(expected ...*evidence.Batch) {
-	s.T.Helper()
-	if actual := s.TakeWithdrawn(); !slices.Equal(actual, expected) {
-		s.T.Fatalf("withdrawn batches are %v, expected %v", actual, expected)
-	}
-}
-
-func TestMissedDeadlineWithdrawsOnlyUncommittedBatches(t *testing.T) {
+func TestMissedDeadlineDropsOnlyUnlinkedBatchesAndOnlyWithTheNextOpening(t *testing.T) {
 	s, _ := startSender(t)
-	committed := s.echo(s.proposeWithDeadline())
-	before, late, after := s.propose(1), s.proposeWithDeadline(), s.propose(1)
-	timelyEcho := s.Certify(s.GetTime(), before, late, after)
-	timelyEcho.Relay = roletest.Relay
-	s.RunTicks(2*time.Second, func() {})
-	s.HandleCertificate(timelyEcho)
-	s.requireWithdrawn(before, late, after)
-	roletest.RequireEqual(t, "link count", len(s.links), 1)
+	timely, late, after := s.lock(s.proposeWithDeadline()), s.proposeWithDeadline(), s.propose(1)
+	s.requireNoOpening()
 	roletest.RequireEqual(t, "window size", s.GetWindow().MaxSize, 0)
-
+	s.deliver(timely)
 	opening, _ := s.waitForOpening()
-	roletest.RequireEqual(t, "predecessor", opening.Predecessor.Digest, committed.Ready.Digest)
-	s.deliver(s.echo(opening))
-	roletest.RequireEqual(t, "dropped count", len(s.dropped), 0)
-	roletest.RequireEqual(t, "next sequence", s.propose(1).FirstSequence, before.FirstSequence)
+	roletest.RequireEqual(t, "predecessor", opening.Predecessor.Digest, timely.Ready.Digest)
+	roletest.RequireElements(t, "dropped batches before the delivery", s.dropped)
+	s.deliver(s.lock(opening))
+	roletest.RequireElements(t, "dropped batches", s.dropped, late, after)
+	roletest.RequireEqual(t, "next sequence", s.propose(1).FirstSequence, late.FirstSequence)
 }
 
-func TestStampAfterTheDeadlineIsNeverCommitted(t *testing.T) {
+func TestLockedBatchOutlastsItsDeadline(t *testing.T) {
 	s, _ := startSender(t)
-	batch := s.proposeWithDeadline()
-	echo := s.Certify(s.GetTime().Add(2*time.Second), batch)
-	echo.Relay = roletest.Relay
-	s.HandleCertificate(echo)
-	s.requireWithdrawn(batch)
+	link := s.lock(s.proposeWithDeadline())
+	s.RunTicks(time.Minute, s.Tick)
+	s.deliver(link)
+	s.requireNoOpening()
 }
 
-func TestDeadlineIsCommittedOnlyWithTrustedTime(t *testing.T) {
-	s, _ := startSender(t)
-	plain, batch := s.propose(1), s.proposeWithDeadline()
-	s.Member.Now.HasTime = false
-	s.certifyAs(roletest.Relay, plain, batch)
-	roletest.RequireEqual(t, "link count without time", len(s.links), 1)
-	s.Member.Now.HasTime = true
-	s.Tick()
-	roletest.RequireEqual(t, "link count", len(s.links), 2)
-	s.ExpireBatches(s.GetTime().Add(time.Hour))
-	s.requireWithdrawn()
+func TestSignedDeadlineExcludesEveryLaterStamp(t *testing.T) {
+	s, root := startSender(t)
+	batch, lastRound := s.proposeWithDeadline(), s.GetTime().Add(time.Second-s.Limits.StampWindow)
+	for _, round := range []evidence.Time{lastRound, lastRound + 1} {
+		_, err := s.Roster.BuildLink(root.GetHead(), batch, round)
+		roletest.RequireEqual(t, "validity of the link", err == nil, round == lastRound)
+	}
+	roletest.RequireElements(t, "values of NotAfter for no deadline and for 0",
+		[]evidence.Time{s.propose(1).NotAfter, s.proposeIn(1, 1, 0).NotAfter}, 0, 1)
 }
 
 func TestLeadTimeDoublesAtEachMissAndReturns(t *testing.T) {
 	s, _ := startSender(t)
 	base := s.GetWindow().LeadTime
 	for _, factor := range []time.Duration{2, 4} {
-		batch := s.proposeWithDeadline()
-		s.ExpireBatches(s.GetTime().Add(time.Hour))
-		s.requireWithdrawn(batch)
-		opening, _ := s.waitForOpening()
-		s.deliver(s.echo(opening))
+		s.proposeWithDeadline()
+		opening, delay := s.waitForOpening()
+		roletest.RequireBetween(t, "delay", delay, time.Second, time.Second+s.Member.Timing.TickInterval)
+		s.deliver(s.lock(opening))
 		roletest.RequireEqual(t, "lead time", s.GetWindow().LeadTime, factor*base)
 	}
 	s.RunTicks(time.Minute, s.Tick)

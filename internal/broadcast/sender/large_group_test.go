@@ -4,19 +4,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/hillcrest-clearing/quorate/evidence"
 	"github.com/hillcrest-clearing/quorate/internal/broadcast/roletest"
-	"github.com/hillcrest-clearing/quorate/internal/wire"
 )
-
-func TestOpeningOfALargeGroupReturnsItsEchoCertificateOnlyOnRequest(t *testing.T) {
-	s := newTestedSenderOfSize(t, evidence.MaxSmallGroupSize+1)
-	opening, _ := s.waitForOpening()
-	s.certifyAs(roletest.Relay, opening)
-	roletest.RequireEqual(t, "link count", len(roletest.RequireSent[*wire.Submit](s.Fixture, 1)[0].Message.Links), 0)
-	s.HandleLinkRequest(roletest.Relay)
-	roletest.RequireEqual(t, "requested link count", len(roletest.RequireSent[*wire.Submit](s.Fixture, 1)[0].Message.Links), 1)
-}
 
 func TestSenderOnABusyHostDoesNotCountTheWaitForAnOverdueRound(t *testing.T) {
 	s := newTestedSender(t)

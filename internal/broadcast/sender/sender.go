@@ -201,15 +201,16 @@ func (s *Sender) HandleLocked(link *evidence.Link, relay int) {
 	}
 }
 
-// HandleConfirmed follows the confirmation of a link of this member. Another process's opening entry ends the incarnation.
+// HandleConfirmed follows the confirmation of a link of this member. Any but a proposal ends the incarnation: an orphan's,
+// or that of another process, which shares the opening entry if it is a copy of this one's memory.
 func (s *Sender) HandleConfirmed(link *evidence.Link) {
 	s.opener.recordLink(link)
 	s.submitter.recordProgress()
 	s.orphans = slices.DeleteFunc(s.orphans, func(batch *evidence.Batch) bool { return batch.Digest == link.Ready.Subject })
-	for _, pending := range s.proposals {
-		pending.isConfirmed = pending.isConfirmed || pending.subject.GetHeader().Digest == link.Ready.Subject
-	}
-	if s.opening != nil && link.Ready.Height > s.opening.Predecessor.Height && link.Ready.Opening != s.opening.Digest {
+	index := slices.IndexFunc(s.proposals, func(pending *proposal) bool { return pending.subject.GetHeader().Digest == link.Ready.Subject })
+	if index >= 0 {
+		s.proposals[index].isConfirmed = true
+	} else if s.opening != nil {
 		s.abandonIncarnation()
 	}
 }

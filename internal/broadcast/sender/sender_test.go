@@ -7,7 +7,6 @@ import (
 	"github.com/hillcrest-clearing/quorate/evidence"
 	"github.com/hillcrest-clearing/quorate/internal/broadcast/chain"
 	"github.com/hillcrest-clearing/quorate/internal/broadcast/local"
-	"github.com/hillcrest-clearing/quorate/internal/broadcast/pool"
 	"github.com/hillcrest-clearing/quorate/internal/broadcast/roletest"
 	"github.com/hillcrest-clearing/quorate/internal/broadcast/voter"
 	"github.com/hillcrest-clearing/quorate/internal/wire"
@@ -20,41 +19,39 @@ type testedSender struct {
 	state  *voter.State
 	ledger *voter.Ledger
 
-	isWaiting, isLeftOmitted         bool
-	omissionCount, confirmationCount int
-	selfRelayed                      []evidence.Entry
-	dropped                          []*evidence.Batch
+	isWaiting, isLeftOmitted bool
+	omissionCount            int
+	selfRelayed              []evidence.Entry
+	dropped                  []*evidence.Batch
 }
 
 func (s *testedSender) RecordStep(isWaiting bool) { s.isWaiting = isWaiting }
 func (s *testedSender) WithdrawOmission()         { s.isLeftOmitted = false }
 func (s *testedSender) ReportOmission()           { s.omissionCount++ }
 func (s *testedSender) IsLeftOmitted() bool       { return s.isLeftOmitted }
-func (s *testedSender) QueueConfirmation(int)     { s.confirmationCount++ }
 
 func (s *testedSender) HandleSubmit(_ int, submit *wire.Submit) {
 	s.selfRelayed = append(s.selfRelayed, submit.Entries...)
 }
 
-func (s *testedSender) HandleCertified(link *evidence.Link) {
+func (s *testedSender) HandleLocked(link *evidence.Link, certificate *evidence.Certificate) {
 	if link.Ready.Sender == roletest.Self {
-		s.Sender.HandleCertified(link)
+		s.Sender.HandleLocked(link, certificate.Relay)
+	}
+}
+
+func (s *testedSender) HandleConfirmed(link *evidence.Link) {
+	if link.Ready.Sender == roletest.Self {
+		s.Sender.HandleConfirmed(link)
 	}
 }
 
 func newTestedSender(t *testing.T) *testedSender {
 	t.Helper()
-	return newTestedSenderOfSize(t, 4)
-}
-
-func newTestedSenderOfSize(t *testing.T, memberCount int) *testedSender {
-	t.Helper()
-	s := &testedSender{Fixture: roletest.New(t, memberCount)}
-	s.state = voter.NewState(s.Member, s.Writes, pool.New(s.Member), make([]evidence.Head, memberCount))
-	s.Sender = New(s.Member, s.Writes, Ports{
-		Chains: s.state, Election: s, Relay: s, BuildOwnLockReply: func() *wire.LockReply { return &wire.LockReply{} },
-	})
-	s.ledger = voter.NewLedger(s.state, nil, s, nil)
+	s := &testedSender{Fixture: roletest.New(t, 4)}
+	s.state = voter.NewState(s.Member, s.Writes, make([]evidence.Head, 4), nil)
+	s.Sender = New(s.Member, s.Writes, Ports{Chains: s.state, Election: s, Relay: s})
+	s.ledger = voter.NewLedger(s.state, s)
 	s.SetRelay(roletest.Relay)
 	return s
 }
@@ -64,7 +61,7 @@ func startSender(t *testing.T) (*testedSender, *evidence.Link) {
 	t.Helper()
 	s := newTestedSender(t)
 	opening, _ := s.waitForOpening()
-	return s, s.deliver(s.echo(opening))
+	return s, s.deliver(s.lock(opening))
 }
 
 func (s *testedSender) takeEntries() (entries []evidence.Entry) {
@@ -94,81 +91,71 @@ func (s *testedSender) requireNoOpening() {
 	roletest.RequireEqual(s.T, "opening count", count, previousCount)
 }
 
-func (s *testedSender) certifyAs(relay int, entries ...evidence.Entry) *evidence.Certificate {
-	certificate := s.Certify(s.GetTime(), entries...)
-	certificate.Relay = relay
-	s.HandleCertificate(certificate)
-	return certificate
+// buildLink returns a link of subject at the end of the locked chain.
+func (s *testedSender) buildLink(subject evidence.Entry) *evidence.Link {
+	return s.SignLink(s.state.GetHead(roletest.Self), subject, s.Certify(s.GetTime(), subject))
 }
 
-// echo gives the sender the echo certificate of subject, and returns the link that it signs.
-func (s *testedSender) echo(subject evidence.Entry) *evidence.Link {
+// lock gives the member a link of subject with the relay's echo certificate, and returns it.
+func (s *testedSender) lock(subject evidence.Entry) *evidence.Link {
 	s.T.Helper()
-	s.certifyAs(roletest.Relay, subject)
-	link := s.links[len(s.links)-1]
-	roletest.RequireEqual(s.T, "subject", link.Subject, subject)
+	link := s.buildLink(subject)
+	roletest.RequireEqual(s.T, "result of AbsorbLinks", s.ledger.AbsorbLinks(s.CertifyChain(link)), true)
 	s.takeEntries()
 	return link
 }
 
 func (s *testedSender) deliver(link *evidence.Link) *evidence.Link {
-	s.ledger.AbsorbLinks([]evidence.Delivery{{Link: link, Certificate: s.Confirm(s.GetTime(), link.Ready)}})
+	s.ledger.AbsorbLinks(s.ConfirmChain(link))
 	s.dropped = append(s.dropped, s.SyncWrite().Dropped...)
 	return link
 }
 
-func (s *testedSender) proposeIn(incarnation uint64, bodySize int) *evidence.Batch {
+func (s *testedSender) proposeIn(incarnation uint64, bodySize int, notAfter evidence.Time) *evidence.Batch {
 	content := evidence.Content{Body: make([]byte, bodySize)}
 	payload := evidence.AppendBulletin(nil, &evidence.Bulletin{Content: content, Accepted: s.GetTime()})
 	summary, err := evidence.SummarizePayload(payload)
 	roletest.RequireEqual(s.T, "error", err, nil)
-	return s.Propose(incarnation, payload, summary, NoDeadline)
+	return s.Propose(incarnation, payload, summary, notAfter)
 }
 
 func (s *testedSender) propose(bodySize int) *evidence.Batch {
-	return s.proposeIn(s.GetWindow().Incarnation, bodySize)
+	return s.proposeIn(s.GetWindow().Incarnation, bodySize, NoDeadline)
 }
 
 func TestWindowOpensOnceTheOpeningIsDeliveredOnDisk(t *testing.T) {
 	s := newTestedSender(t)
 	opening, _ := s.waitForOpening()
-	link := s.echo(opening)
-	s.ledger.AbsorbLinks(s.CertifyChain(link))
+	link := s.lock(opening)
 	s.SyncWrite()
-	s.ledger.HandleCertificate(s.Confirm(s.GetTime(), link.Ready), pool.RelayClass)
+	s.ledger.HandleCertificate(s.Confirm(s.GetTime(), link.Ready), true)
 	roletest.RequireEqual(t, "window before the sync", s.GetWindow(), Window{})
 	roletest.RequireEqual(t, "batch before the sync", s.propose(1), nil)
 	s.SyncWrite()
-	roletest.RequireEqual(t, "batch of another incarnation", s.proposeIn(2, 1), nil)
-	roletest.RequireEqual(t, "first sequence", s.proposeIn(1, 1).FirstSequence, 1)
+	roletest.RequireEqual(t, "batch of another incarnation", s.proposeIn(2, 1, NoDeadline), nil)
+	roletest.RequireEqual(t, "first sequence", s.proposeIn(1, 1, NoDeadline).FirstSequence, 1)
 }
 
-func TestEachBatchGetsOneReadyEntryInChainOrder(t *testing.T) {
+func TestEachBatchIsSubmittedOnceInChainOrder(t *testing.T) {
 	s, root := startSender(t)
 	first, second := s.propose(1), s.propose(1)
 	roletest.RequireElements[evidence.Entry](t, "entries", s.takeEntries(), first, second)
-	s.certifyAs(roletest.Other, first)
-	s.certifyAs(roletest.Relay, root.Subject)
-	echo := s.certifyAs(roletest.Relay, second)
-	roletest.RequireElements(t, "entries without the first echo certificate", s.takeEntries())
-	s.AdvanceTime(time.Millisecond)
-	s.certifyAs(roletest.Relay, first, second)
-	readies := s.takeEntries()
-	roletest.RequireElements[evidence.Entry](t, "entries", readies, s.links[0].Ready, s.links[1].Ready)
-	roletest.RequireEqual(t, "echo certificate", s.links[1].Echo, echo)
-	roletest.RequireEqual(t, "chain", s.links[0].Extends(root.GetHead()) && s.links[1].Extends(s.links[0].GetHead()), true)
-	s.AdvanceTime(time.Millisecond)
-	s.certifyAs(roletest.Relay, first, second)
-	roletest.RequireElements(t, "entries after a further certificate", s.takeEntries())
+	link := s.buildLink(first)
+	s.ledger.AbsorbLinks(s.CertifyChain(link))
+	roletest.RequireEqual(t, "chain", link.Extends(root.GetHead()) && s.buildLink(second).Extends(link.GetHead()), true)
+	s.HandleBlock(roletest.Relay)
+	s.HandleVote(roletest.Relay)
+	s.HandleIdleRelay(roletest.Relay)
+	s.Tick()
+	roletest.RequireSent[*wire.Submit](s.Fixture, 0)
 }
 
 func TestWindowCountsBatchesUntilTheirDelivery(t *testing.T) {
 	s, _ := startSender(t)
 	var links []*evidence.Link
 	for range chain.MaxBatchCount {
-		links = append(links, s.echo(s.propose(1)))
+		links = append(links, s.lock(s.propose(1)))
 	}
-	s.ledger.AbsorbLinks(s.CertifyChain(links...))
 	s.deliver(s.BuildOpeningLink(roletest.Other, 1, nil))
 	roletest.RequireEqual(t, "batch beyond the window", s.propose(1), nil)
 	s.deliver(links[0])
@@ -180,7 +167,7 @@ func TestSenderKeepsToItsByteRate(t *testing.T) {
 	s.Limits.SenderBytesPerSecond = 1 << 10
 	size := int64(0)
 	for batch := s.propose(evidence.MaxBodySize); batch != nil; batch = s.propose(evidence.MaxBodySize) {
-		size += int64(s.deliver(s.echo(batch)).GetBatch().Size)
+		size += int64(s.deliver(s.lock(batch)).GetBatch().Size)
 		roletest.RequireBetween(t, "size of the burst", size, 0, s.Limits.WindowBytes+1<<10)
 	}
 }
@@ -202,7 +189,7 @@ func TestWindowShrinksWithLateDeliveriesAndGrowsWithPromptOnes(t *testing.T) {
 	run := func(delay time.Duration) int {
 		for range 10 {
 			batch := s.propose(s.GetWindow().TargetSize)
-			link := s.echo(batch)
+			link := s.lock(batch)
 			s.RunTicks(delay, s.Tick)
 			s.deliver(link)
 		}
@@ -214,10 +201,10 @@ func TestWindowShrinksWithLateDeliveriesAndGrowsWithPromptOnes(t *testing.T) {
 
 func TestOnlySmallBatchesTimeTheRelay(t *testing.T) {
 	s, _ := startSender(t)
-	bulk := s.echo(s.propose(chain.BulkBatchSize))
+	bulk := s.lock(s.propose(chain.BulkBatchSize))
 	roletest.RequireEqual(t, "wait for a bulk batch", s.isWaiting, false)
 	s.deliver(bulk)
-	timed := s.echo(s.propose(1))
+	timed := s.lock(s.propose(1))
 	s.propose(1)
 	roletest.RequireEqual(t, "wait for a small batch", s.isWaiting, true)
 	s.deliver(timed)
@@ -226,53 +213,48 @@ func TestOnlySmallBatchesTimeTheRelay(t *testing.T) {
 
 func TestRetriesBackOffAndEscalate(t *testing.T) {
 	s, _ := startSender(t)
-	link := s.echo(s.propose(1))
+	batch := s.propose(1)
 	s.RunTicks(s.Member.RelayTimeout, s.Tick)
-	roletest.RequireSent[*wire.Submit](s.Fixture, 0)
+	roletest.RequireSent[*wire.Submit](s.Fixture, 1)
 	s.RunTicks(10*time.Second, s.Tick)
 	retries := roletest.TakeSent[*wire.Submit](s.Fixture)
 	roletest.RequireBetween(t, "retry count", len(retries), 4, 15)
-	roletest.RequireLinks(t, "links of the first retry", retries[0].Message.Links)
-	roletest.RequireLinks(t, "links of the last retry", retries[len(retries)-1].Message.Links, link)
+	roletest.RequireElements[evidence.Entry](t, "entries of the last retry", retries[len(retries)-1].Message.Entries, batch)
 	roletest.RequireBetween(t, "count of reported omissions", s.omissionCount, 1, len(retries)-1)
-	requests := roletest.TakeSent[*wire.LockRequest](s.Fixture)
-	roletest.RequireBetween(t, "count of lock requests", len(requests), 1, len(retries)-1)
-	roletest.RequireEqual(t, "tip of a lock request", requests[0].Message.Tip, link.Ready.Digest)
 
-	// Progress ends the backoff. A certified link needs no ready entry, but the relay may lack its certificate.
-	s.ledger.AbsorbLinks(s.CertifyChain(link))
-	s.RunTicks(25*s.Member.RelayTimeout, s.Tick)
-	retry := roletest.RequireSent[*wire.Submit](s.Fixture, 1)[0].Message
-	roletest.RequireEqual(t, "entry count", len(retry.Entries), 0)
-	roletest.RequireEqual(t, "certification", s.IsCertified(retry.Links[0]), true)
+	// A locked batch needs no other link, but the relay may lack its certificate.
+	link := s.lock(batch)
+	s.RunTicks(10*time.Second, s.Tick)
+	retries = roletest.TakeSent[*wire.Submit](s.Fixture)
+	roletest.RequireBetween(t, "retry count of a lock", len(retries), 4, 15)
+	roletest.RequireElements(t, "entries", retries[0].Message.Entries)
+	roletest.RequireLinks(t, "locks", retries[0].Message.Locks, link)
 }
 
 func TestNewRelayAndLinkRequestGetTheOutstandingEntries(t *testing.T) {
 	s, _ := startSender(t)
-	link := s.echo(s.propose(1))
+	link := s.lock(s.propose(1))
 	s.SetRelay(roletest.Other)
 	roletest.RequireEqual(t, "receiver", roletest.RequireSent[*wire.Submit](s.Fixture, 1)[0].To, roletest.Other)
 	s.HandleLinkRequest(roletest.Relay)
 	roletest.RequireSent[*wire.Submit](s.Fixture, 0)
 	s.HandleLinkRequest(roletest.Other)
 	s.HandleLinkRequest(roletest.Other)
-	roletest.RequireLinks(t, "links", roletest.RequireSent[*wire.Submit](s.Fixture, 1)[0].Message.Links, link)
+	roletest.RequireLinks(t, "links", roletest.RequireSent[*wire.Submit](s.Fixture, 1)[0].Message.Locks, link)
 	s.SetRelay(local.NoMember)
 	roletest.RequireSent[*wire.Submit](s.Fixture, 0)
 }
 
 func TestOmittedSenderRelaysForItselfUntilTheNextTerm(t *testing.T) {
 	s, _ := startSender(t)
-	link := s.echo(s.propose(1))
+	link, batch := s.lock(s.propose(1)), s.propose(1)
 	s.isLeftOmitted = true
 	s.Tick()
 	s.Tick()
-	roletest.RequireElements[evidence.Entry](t, "own relay's entries", s.selfRelayed, link.Ready)
+	roletest.RequireElements[evidence.Entry](t, "own relay's entries", s.selfRelayed, batch)
 	roletest.RequireSent[*wire.Supply](s.Fixture, 0)
 	s.RunTicks(4*s.Member.RelayTimeout, s.Tick)
-	roletest.RequireLinks(t, "links pushed with a retry", roletest.RequireSent[*wire.Supply](s.Fixture, 1)[0].Message.Deliveries, link)
-	s.ledger.AbsorbLinks(s.CertifyChain(link))
-	roletest.RequireEqual(t, "confirmation count", s.confirmationCount, 3)
+	roletest.RequireLinks(t, "links pushed with a retry", roletest.RequireSent[*wire.Supply](s.Fixture, 1)[0].Message.Locks, link)
 	s.isLeftOmitted, s.selfRelayed = false, nil
 	s.SetRelay(roletest.Other)
 	s.propose(1)
@@ -281,63 +263,68 @@ func TestOmittedSenderRelaysForItselfUntilTheNextTerm(t *testing.T) {
 
 func TestExpiredBatchIsDroppedOnceTheNextOpeningIsDelivered(t *testing.T) {
 	s, _ := startSender(t)
-	certified, kept := s.echo(s.propose(1)), s.echo(s.propose(1))
-	s.ledger.AbsorbLinks(s.CertifyChain(certified))
-	expired := s.propose(1)
+	kept, expired := s.deliver(s.lock(s.propose(1))), s.propose(1)
 	opening, delay := s.waitForOpening()
 	roletest.RequireBetween(t, "delay", delay, s.Limits.MaxStampWidth, s.Limits.MaxStampWidth+time.Second)
 	roletest.RequireEqual(t, "predecessor", opening.Predecessor, kept.GetHead().Position)
 	roletest.RequireEqual(t, "wait for a delivery", s.isWaiting, false)
-	link := s.echo(opening)
-	s.ledger.AbsorbLinks(s.CertifyChain(link))
+	link := s.lock(opening)
 	roletest.RequireElements(t, "dropped batches before the delivery", s.SyncWrite().Dropped)
 	s.deliver(link)
 	roletest.RequireElements(t, "dropped batches", s.dropped, expired)
 	roletest.RequireEqual(t, "next sequence", s.propose(1).FirstSequence, expired.FirstSequence)
 }
 
-func TestSenderReopensOnlyForItsOwnBlockingEntries(t *testing.T) {
-	s, root := startSender(t)
-	link := s.echo(s.propose(1))
-	promise := &wire.LockReply{Summary: wire.Summary{Promises: []*evidence.Opening{s.BuildOpening(roletest.Self, 5, root)}}}
-	s.HandleLockReply(promise)
+// A faulty relay reveals the link of a batch after the sender has signed the next opening entry.
+func TestHiddenLinkIsNotDroppedAndCausesAnotherOpening(t *testing.T) {
+	s, _ := startSender(t)
+	hidden, expired := s.buildLink(s.propose(1)), s.propose(1)
+	s.waitForOpening()
+	s.ledger.AbsorbLinks(s.CertifyChain(hidden))
 	s.requireNoOpening()
-	s.HandleLockReply(&wire.LockReply{Sender: roletest.Other, Summary: promise.Summary})
-	s.HandleLockReply(&wire.LockReply{
-		Summary: wire.Summary{Promises: []*evidence.Opening{root.GetOpening()}}, Chain: []evidence.Delivery{{Link: link}},
-	})
-	s.requireNoOpening()
-	s.HandleLockReply(promise)
+	s.deliver(hidden)
 	opening, _ := s.waitForOpening()
-	roletest.RequireEqual(t, "incarnation", opening.Incarnation, 6)
-	s.requireNoOpening()
-	s.HandleLockReply(promise)
-	s.requireNoOpening()
-
-	higher := s.BuildOpeningLink(roletest.Self, 9, root)
-	s.HandleLockReply(&wire.LockReply{Chain: []evidence.Delivery{{Link: higher}}})
-	opening, _ = s.waitForOpening()
-	roletest.RequireEqual(t, "predecessor", opening.Predecessor, higher.GetHead().Position)
-	roletest.RequireEqual(t, "incarnation", opening.Incarnation, 10)
+	roletest.RequireEqual(t, "predecessor", opening.Predecessor, hidden.GetHead().Position)
+	s.deliver(s.lock(opening))
+	roletest.RequireElements(t, "dropped batches", s.dropped, expired)
 }
 
-// A voter cannot pass a lock at the window's last height, so the waits must keep the sender from reaching it.
-func TestEachUndeliveredOpeningDoublesTheWaitAndADeliveryEndsIt(t *testing.T) {
-	for _, isCertified := range []bool{false, true} {
-		s := newTestedSender(t)
-		links := s.BuildOpeningLinks(roletest.Self, nil, chain.MaxBatchCount-1)
-		if isCertified {
-			s.ledger.AbsorbLinks(s.CertifyChain(links...))
-		} else {
-			s.ledger.AbsorbLinks(chain.WrapLinks(links))
-			voter.NewVoter(s.state, nil, nil).AcceptEntry(chain.GetTip(links))
-		}
-		s.AdvanceTime(10 * 365 * 24 * time.Hour)
-		s.requireNoOpening()
-		s.deliver(links[len(links)-1])
-		_, delay := s.waitForOpening()
-		roletest.RequireBetween(t, "wait after the delivery", delay, 0, time.Second)
-	}
+func TestOutrankedBatchIsSubmittedAgainAndNotDropped(t *testing.T) {
+	s, root := startSender(t)
+	batches := []evidence.Entry{s.propose(1), s.propose(1)}
+	s.lock(batches[0])
+	s.lock(batches[1])
+	s.AdvanceTime(time.Millisecond)
+	restamped := s.BuildLink(root, batches[0])
+	s.ledger.AbsorbLinks(s.CertifyChain(restamped))
+	s.RunTicks(4*s.Member.RelayTimeout, s.Tick)
+	roletest.RequireElements(t, "repeated entries", s.takeEntries(), batches[1])
+	s.deliver(restamped)
+	s.deliver(s.lock(batches[1]))
+	s.requireNoOpening()
+	roletest.RequireElements(t, "dropped batches", s.dropped)
+}
+
+func TestConfirmedBatchIsNotDroppedWhileItsDeliveryIsDelayed(t *testing.T) {
+	s, _ := startSender(t)
+	held, lost := s.lock(s.propose(1)), s.propose(1)
+	s.HandleConfirmed(held)
+	s.HandleConfirmed(s.BuildOpeningLink(roletest.Self, 2, held))
+	roletest.RequireElements(t, "batches that the next opening entry drops", s.orphans, lost)
+}
+
+// An opening entry above a lock would fail if that is outranked, and each would take a height of the window.
+func TestSenderOpensOnlyOnceItsLocksAreSettled(t *testing.T) {
+	s := newTestedSender(t)
+	links := s.BuildOpeningLinks(roletest.Self, nil, chain.MaxBatchCount-1)
+	s.ledger.AbsorbLinks(s.CertifyChain(links...))
+	s.AdvanceTime(10 * 365 * 24 * time.Hour)
+	s.requireNoOpening()
+	roletest.RequireLinks(t, "submitted locks", roletest.TakeSent[*wire.Submit](s.Fixture)[0].Message.Locks, links...)
+	s.deliver(links[len(links)-1])
+	opening, delay := s.waitForOpening()
+	roletest.RequireBetween(t, "wait after the delivery", delay, 0, time.Second)
+	roletest.RequireEqual(t, "incarnation", opening.Incarnation, chain.MaxBatchCount)
 }
 
 func TestOnlyASupersededOrWidelyReportedProcessIsFenced(t *testing.T) {
@@ -372,19 +359,19 @@ func TestFaultyPeersCannotFenceASupersededProcess(t *testing.T) {
 
 func TestForeignLinkOfThisMemberEndsTheIncarnation(t *testing.T) {
 	s, root := startSender(t)
-	lost := s.echo(s.propose(1))
+	lost := s.lock(s.propose(1))
 	s.deliver(s.BuildBatchLinks(root, 1, 1)[0])
 	roletest.RequireEqual(t, "window", s.GetWindow(), Window{})
 	opening, _ := s.waitForOpening()
-	s.deliver(s.echo(opening))
+	s.deliver(s.lock(opening))
 	roletest.RequireElements(t, "dropped batches", s.dropped, lost.GetBatch())
 	s.propose(1)
 	roletest.RequireEqual(t, "wait for a delivery", s.isWaiting, true)
 }
 
-func TestCertificationEndsTheBackoffAtOnce(t *testing.T) {
+func TestLockEndsTheBackoffAtOnce(t *testing.T) {
 	s, _ := startSender(t)
-	link := s.echo(s.propose(1))
+	link := s.buildLink(s.propose(1))
 	s.RunTicks(10*time.Second, s.Tick)
 	omissionCount, retryCount := s.omissionCount, s.submitter.retryCount
 	s.ledger.AbsorbLinks(s.CertifyChain(link))
@@ -395,12 +382,13 @@ func TestCertificationEndsTheBackoffAtOnce(t *testing.T) {
 	roletest.RequireEqual(t, "count of reported omissions", s.omissionCount, omissionCount)
 }
 
-func TestOnlyUncertifiedEntriesAreRepeated(t *testing.T) {
+func TestOnlyUnlockedEntriesAreRepeated(t *testing.T) {
 	s, _ := startSender(t)
-	links := []*evidence.Link{s.echo(s.propose(1)), s.echo(s.propose(1)), s.echo(s.propose(1))}
-	s.ledger.AbsorbLinks(s.CertifyChain(links[:2]...))
+	batches := []evidence.Entry{s.propose(1), s.propose(1), s.propose(1)}
+	s.lock(batches[0])
+	s.lock(batches[1])
 	s.SetRelay(roletest.Other)
-	roletest.RequireElements[evidence.Entry](t, "entries", s.takeEntries(), links[2].Ready)
+	roletest.RequireElements(t, "entries", s.takeEntries(), batches[2])
 }
 
 func TestIdleSenderSendsNothingAndANewRelayGetsAFullTimeout(t *testing.T) {
@@ -425,19 +413,21 @@ func TestBulkDataIsRepeatedRarelyAndFillsTheWindow(t *testing.T) {
 	roletest.RequireSent[*wire.Submit](s.Fixture, 1)
 }
 
-// The block may not reach this member, so its certificates must find the entries in the pool.
-func TestOwnLinkIsCertifiedWithoutABlock(t *testing.T) {
+// Otherwise a faulty relay could keep its term by certifying one link again and again.
+func TestOnlyTheFirstLockOfABatchIsProgress(t *testing.T) {
 	s, _ := startSender(t)
-	batch := s.propose(1)
-	link := s.echo(batch)
-	s.ledger.HandleCertificate(s.Certify(s.GetTime(), link.Ready), pool.RelayClass)
-	roletest.RequireEqual(t, "head", s.state.GetHead(roletest.Self), link.GetHead())
+	link := s.lock(s.propose(1))
+	s.RunTicks(2*time.Second, func() {
+		s.ledger.AbsorbLinks(s.CertifyChain(link))
+		s.Tick()
+	})
+	roletest.RequireBetween(t, "count of reported omissions", s.omissionCount, 1, 10)
 }
 
 func TestWindowKeepsAnEqualShareOfWhatTheGroupDelivers(t *testing.T) {
 	s, _ := startSender(t)
 	bulk := s.BuildBatchLinks(s.BuildOpeningLink(roletest.Other, 1, nil), 1, evidence.MaxBodySize)[0]
-	s.echo(s.propose(1))
+	s.lock(s.propose(1))
 	s.RunTicks(10*time.Second, s.Tick)
 	roletest.RequireBetween(t, "target size in an idle group", s.GetWindow().TargetSize, 0, 4<<10)
 	s.RunTicks(2*time.Second, func() {
@@ -458,22 +448,6 @@ func TestSmallBatchesWaitForTheVote(t *testing.T) {
 	roletest.RequireEqual(t, "IsVoteDue after the vote", s.GetWindow().IsVoteDue, false)
 }
 
-func TestReadyEntryLeavesWithTheVoteOnlyIfSyncsAreShort(t *testing.T) {
-	for syncTime, isHeld := range map[time.Duration]bool{time.Millisecond: true, 4 * time.Millisecond: false} {
-		s, _ := startSender(t)
-		s.Member.CycleTime, s.Member.SyncTime = 16*time.Millisecond, syncTime
-		batch := s.propose(1)
-		s.takeEntries()
-		s.HandleBlock(roletest.Relay)
-		s.certifyAs(roletest.Relay, batch)
-		if isHeld {
-			roletest.RequireElements(t, "entries before the vote", s.takeEntries())
-			s.HandleVote(roletest.Relay)
-		}
-		roletest.RequireElements[evidence.Entry](t, "entries", s.takeEntries(), s.links[0].Ready)
-	}
-}
-
 func TestNothingWaitsForAVoteThatDoesNotCome(t *testing.T) {
 	for name, release := range map[string]func(*testedSender){
 		"idle": func(s *testedSender) { s.HandleIdleRelay(roletest.Relay) },
@@ -482,13 +456,9 @@ func TestNothingWaitsForAVoteThatDoesNotCome(t *testing.T) {
 	} {
 		s, _ := startSender(t)
 		s.Member.CycleTime = s.Member.Timing.TickInterval / 2
-		batch := s.propose(1)
-		s.takeEntries()
 		s.HandleBlock(roletest.Relay)
-		s.certifyAs(roletest.Relay, batch)
-		roletest.RequireElements(t, name+": entries while holding", s.takeEntries())
+		s.HandleVote(roletest.Relay)
 		release(s)
-		roletest.RequireElements[evidence.Entry](t, name+": entries", s.takeEntries(), s.links[0].Ready)
 		roletest.RequireEqual(t, name+": a small batch may leave", s.GetWindow().MinSize == 0 || s.GetWindow().IsVoteDue, true)
 	}
 }

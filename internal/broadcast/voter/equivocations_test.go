@@ -10,37 +10,32 @@ import (
 
 func TestEquivocationIsProved(t *testing.T) {
 	for name, reveal := range map[string]func(n *testedNode, first, second *evidence.Link){
-		"by two candidates": func(n *testedNode, first, second *evidence.Link) {
-			n.state.AddEntry(first.Subject)
-			n.state.AddEntry(second.Subject)
+		"by two submissions": func(n *testedNode, first, second *evidence.Link) {
+			n.voter.AdmitsEntry(first.Subject)
+			n.voter.AdmitsEntry(second.Subject)
 		},
-		"by an echo lock": func(n *testedNode, first, second *evidence.Link) {
-			n.requireAccepted(first.Subject)
-			n.restart(summarizeEchoLocks(second))
+		"by two blocks": func(n *testedNode, first, second *evidence.Link) {
+			n.isEchoed(first)
+			n.isEchoed(second)
 		},
-		"by a ready lock": func(n *testedNode, first, second *evidence.Link) {
+		"by a lock": func(n *testedNode, first, second *evidence.Link) {
 			n.lock(first)
-			n.state.pool.RemoveObsolete(roletest.Sender, first.GetHead())
-			n.state.AddEntry(second.Ready)
+			n.isEchoed(second)
 		},
-		"by a certified batch": func(n *testedNode, first, second *evidence.Link) {
-			n.state.AddEntry(first.Subject)
-			n.certify(second)
-		},
-		"by a certified ready entry": func(n *testedNode, first, second *evidence.Link) {
-			n.state.AddEntry(first.Ready)
-			n.certify(second)
+		"by a delivery": func(n *testedNode, first, second *evidence.Link) {
+			n.isEchoed(first)
+			n.deliver(second)
 		},
 		"by a peer's proof": func(n *testedNode, first, second *evidence.Link) {
 			n.state.Equivocations.HandleComparison(&wire.Comparison{Entries: []evidence.Entry{first.Subject, second.Subject}})
 		},
-		"by a peer's lock": func(n *testedNode, first, second *evidence.Link) {
-			n.requireAccepted(first.Subject)
+		"by a peer's entry": func(n *testedNode, first, second *evidence.Link) {
+			n.isEchoed(first)
 			n.state.Equivocations.HandleComparison(&wire.Comparison{Entries: []evidence.Entry{second.Subject}})
 		},
 	} {
 		runClauses(t, clauses{name: func(n *testedNode, root *evidence.Link) {
-			reveal(n, n.signBatchLink(root), n.signBatchLink(root))
+			reveal(n, n.buildLink(root), n.buildLink(root))
 			n.flush()
 			sent := roletest.RequireSent[*wire.Comparison](n.Fixture, n.GetMemberCount()-1)
 			for _, entry := range sent[0].Message.Entries {
@@ -58,7 +53,7 @@ func TestEquivocationIsProved(t *testing.T) {
 	}
 }
 
-func TestOnlyAStalledEchoLockIsGossiped(t *testing.T) {
+func TestOnlyAStalledEntryIsGossiped(t *testing.T) {
 	node, root := startNode(t)
 	links := node.BuildBatchLinks(root, 2, 1)
 	gossip := func(expectedCount int) {
@@ -66,11 +61,30 @@ func TestOnlyAStalledEchoLockIsGossiped(t *testing.T) {
 		node.state.Equivocations.Gossip(roletest.Other)
 		roletest.RequireSent[*wire.Comparison](node.Fixture, expectedCount)
 	}
-	node.countAccepted(links)
+	node.countEchoes(roletest.Relay, node.restampChain(root, links...)...)
 	gossip(0)
-	node.certify(links[0])
+	node.deliver(links[0])
 	gossip(0)
 	gossip(1)
 	node.state.Equivocations.HandleComparison(&wire.Comparison{Entries: []evidence.Entry{links[1].Subject}})
 	roletest.RequireEqual(t, "proof", node.state.Equivocations.GetProof(roletest.Sender), nil)
+}
+
+func TestTwoStampsOfOneEntryProveNothing(t *testing.T) {
+	node, root := startNode(t)
+	link := node.requireEcho(node.buildLink(root), true)
+	node.lock(node.requireEcho(node.restampChain(root, link)[0], true))
+	roletest.RequireEqual(t, "proof", node.state.Equivocations.GetProof(roletest.Sender), nil)
+}
+
+func TestFloodOfEntriesEvictsOnlyThoseOfItsSender(t *testing.T) {
+	node, root := startNode(t)
+	node.voter.AdmitsEntry(node.BuildOpening(roletest.Other, 1, nil))
+	for _, link := range node.BuildBatchLinks(root, 2*maxSeenCount, 1) {
+		node.voter.AdmitsEntry(link.Subject)
+	}
+	equivocations := node.state.Equivocations
+	roletest.RequireElements(t, "entry counts",
+		[]int{equivocations.CountEntries(roletest.Sender), equivocations.CountEntries(roletest.Other)}, maxSeenCount, 1)
+	roletest.RequireEqual(t, "payload size", len(equivocations.seen[roletest.Sender][0].entry.(*evidence.Batch).Payload), 0)
 }

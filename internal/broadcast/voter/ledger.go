@@ -26,13 +26,14 @@ type Ledger struct {
 	locked    map[evidence.Digest]*evidence.Link
 	blocks    recentBlocks
 	isHolding bool
+	longRuns  longRuns
 	// chain is scratch space.
 	chain []*evidence.Link
 }
 
 // NewLedger returns a Ledger without locks.
 func NewLedger(state *State, listener Listener) *Ledger {
-	return &Ledger{state: state, listener: listener, locked: map[evidence.Digest]*evidence.Link{}}
+	return &Ledger{state: state, listener: listener, locked: map[evidence.Digest]*evidence.Link{}, longRuns: longRuns{refusedPeers: map[int]bool{}}}
 }
 
 // RestoreLocks precedes all other calls. It takes the chains that the disk has above the delivered heads, and holds their confirmed links.
@@ -105,13 +106,18 @@ func (l *Ledger) applyCertificate(proposed []*evidence.Link, certificate *eviden
 	return hasLocked
 }
 
-// AbsorbLinks applies the certificates of verified links, which form one chain for each
-// sender. It reports whether a link was delivered or locked, or has got a higher round.
+// AbsorbLinks applies the certificates of verified links, in which a parent precedes
+// its child. It reports whether a link was delivered or locked, or has got a higher round.
 func (l *Ledger) AbsorbLinks(supplied []evidence.Delivery) (hasAdvanced bool) {
 	// runs has, by sender, the links since the last certificate that took effect. A descendant's may be of a higher round.
 	runs := map[int][]*evidence.Link{}
+	l.longRuns.hasRefusedRun = false
 	for _, link := range supplied {
-		run, apply := append(runs[link.Ready.Sender], link.Link), l.lockChain
+		run, apply := runs[link.Ready.Sender], l.lockChain
+		if len(run) > 0 && !chain.IsChild(link.Link, run[len(run)-1]) {
+			run = run[:0]
+		}
+		run = append(run, link.Link)
 		if l.state.member.Roster.IsConfirmed(link) {
 			apply = l.deliverChain
 		}
@@ -154,14 +160,17 @@ func (l *Ledger) computeRound(certificate *evidence.Certificate) evidence.Time {
 func (l *Ledger) lockChain(links []*evidence.Link, certificate *evidence.Certificate) bool {
 	roster, stream, round := l.state.member.Roster, l.state.streams[links[0].Ready.Sender], l.computeRound(certificate)
 	sharedCount, added, isAttached := l.attachChain(links)
-	// The compared lock is the rival of added, or else the last of links.
-	if compared := sharedCount + min(len(added), 1) - 1; !isAttached || compared < len(stream.locks) && stream.lockStates[compared].round >= round {
+	hasRival := len(added) > 0 && sharedCount < len(stream.locks)
+	switch {
+	case !isAttached, len(added) == 0 && stream.lockStates[sharedCount-1].round >= round:
 		return false
-	}
-	if roster.IsTwoPhase() && len(added) > 0 && !l.fitsWindow(stream, sharedCount, added) {
+	case hasRival && stream.lockStates[sharedCount].round >= round:
+		stream.recordRivalRound(sharedCount, round)
 		return false
-	}
-	if member := l.state.member; len(added) > 0 && sharedCount < len(stream.locks) {
+	case len(added) > 0 && !l.admitsLocks(stream, sharedCount, added):
+		return false
+	case hasRival:
+		member := l.state.member
 		stream.nextEchoAt = member.Now.Counter + member.RelayTimeout
 	}
 	count := l.replaceLocks(stream, sharedCount, added)
@@ -174,7 +183,11 @@ func (l *Ledger) lockChain(links []*evidence.Link, certificate *evidence.Certifi
 	return true
 }
 
-func (l *Ledger) fitsWindow(stream *stream, sharedCount int, added []*evidence.Link) bool {
+// admitsLocks bounds the memory of the locks.
+func (l *Ledger) admitsLocks(stream *stream, sharedCount int, added []*evidence.Link) bool {
+	if !l.state.member.Roster.IsTwoPhase() {
+		return l.admitsRun(stream, added)
+	}
 	if len(added) > chain.MaxLength {
 		return false
 	}
@@ -257,17 +270,4 @@ func (l *Ledger) deliverLocks(stream *stream, count int, certificate *evidence.C
 	}
 	l.removeLocks(stream, 0, count)
 	l.state.Equivocations.removeObsolete(stream.sender)
-}
-
-// confirmImplicitly delivers the links of a three-phase epoch that are more than one window below its
-// certified head. Each voter of that head had certified them.
-func (l *Ledger) confirmImplicitly(stream *stream) {
-	for links := stream.appendLinks(nil, len(stream.locks)); !chain.FitsWindow(l.state.member.Roster, links); {
-		count := 1 + slices.IndexFunc(stream.locks, func(lock evidence.Delivery) bool { return lock.Certificate != nil })
-		if chain.FitsWindow(l.state.member.Roster, links[count-1:]) {
-			return
-		}
-		l.deliverLocks(stream, count, stream.locks[count-1].Certificate)
-		links = links[count:]
-	}
 }

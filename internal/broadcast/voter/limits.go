@@ -102,7 +102,8 @@ func isAcceptedAfter(batch *evidence.Batch, latest evidence.Time) (isAfter bool)
 }
 
 // appendRivals follows the rejection of an echo of sender in block. It appends the locks that its privileged
-// relay may lack: those from the first that conflicts with the item, up to the certificate of their round.
+// relay may lack: those up to the first that conflicts with the item, and then up to the certificate of their round.
+// rivals stays within wire.MaxSupplyBytes, unless it has only one chain.
 func (v *Voter) appendRivals(rivals []evidence.Delivery, block *wire.Block, sender int) []evidence.Delivery {
 	member, stream, rate := v.state.member, v.state.streams[sender], &v.limits[sender].rivalRate
 	index := findBlockingLock(stream, block)
@@ -110,8 +111,18 @@ func (v *Voter) appendRivals(rivals []evidence.Delivery, block *wire.Block, send
 		return rivals
 	}
 	locks := stream.locks[:stream.countRankingLocks(index)]
+	if len(rivals) > 0 && estimateSupplySize(rivals)+estimateSupplySize(locks) > wire.MaxSupplyBytes {
+		return rivals
+	}
 	rate.Charge(member.Now.Counter, member.Timing.MinCycleTime+rivalByteTime*time.Duration(chain.SumPayloadSizes(chain.UnwrapLinks(locks))))
 	return append(rivals, locks...)
+}
+
+func estimateSupplySize(locks []evidence.Delivery) (size int64) {
+	for _, lock := range locks {
+		size += linkHeaderSize + chain.EstimateSize(lock)
+	}
+	return size
 }
 
 // findBlockingLock returns the index of a lock of stream that may conflict with an echo item of block, or -1.

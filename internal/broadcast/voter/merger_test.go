@@ -1,6 +1,7 @@
 package voter
 
 import (
+	"math/rand/v2"
 	"slices"
 	"testing"
 
@@ -10,146 +11,83 @@ import (
 	"github.com/hillcrest-clearing/quorate/internal/wire"
 )
 
-func TestSummaryIsMergedOnlyWithItsHeadAndChains(t *testing.T) {
-	node, root := startNode(t)
-	links := node.BuildBatchLinks(root, 2, 1)
-	summary := &wire.SenderSummary{Sender: roletest.Sender, Summary: wire.Summary{Height: 2}}
-	node.lock(links[0])
-	roletest.RequireEqual(t, "result below the head", node.merger.MergeSummary(summary), false)
-	node.certify(links[0])
-	summary.Tips = summarizeTips(node.signBatchLink(root), links[1]).Tips
-	roletest.RequireEqual(t, "result without the chain", node.merger.MergeSummary(summary), false)
-	node.supply(links[1])
-	roletest.RequireEqual(t, "result", node.merger.MergeSummary(summary), true)
-	node.flush()
-	node.restart()
-	node.requireTips(links[1])
+func (n *testedNode) requireMerged(expected bool, height uint64, tips ...wire.Tip) {
+	n.T.Helper()
+	summary := &wire.SenderSummary{Sender: roletest.Sender, Summary: wire.Summary{Height: height, Tips: tips}}
+	roletest.RequireEqual(n.T, "result of MergeSummary", Merger{n.state}.MergeSummary(summary), expected)
 }
 
-func TestMergedStateSurvivesARestart(t *testing.T) {
+func TestSummaryIsMerged(t *testing.T) {
 	runClauses(t, clauses{
-		"the highest promise": func(n *testedNode, root *evidence.Link) {
-			higher := n.signOpening(3, root)
-			n.merge(wire.Summary{Promises: []*evidence.Opening{higher, n.signOpening(2, root)}})
-			n.merge(wire.Summary{Promises: []*evidence.Opening{higher}})
-			n.restart()
-			roletest.RequireElements(n.T, "promises", n.query().Promises, higher)
+		"only once its height is delivered": func(n *testedNode, root *evidence.Link) {
+			link := n.lock(n.buildLink(root))
+			n.requireMerged(false, 2)
+			n.deliver(link)
+			n.requireMerged(true, 2)
 		},
-		"at most two opening entries": func(n *testedNode, root *evidence.Link) {
-			openings := []*evidence.Opening{n.signOpening(2, root), n.signOpening(2, root), n.signOpening(2, root)}
-			n.merge(wire.Summary{Promises: openings})
-			n.restart()
-			roletest.RequireElements(n.T, "promises", n.query().Promises, openings[:2]...)
+		"only with each tip locked at its round": func(n *testedNode, root *evidence.Link) {
+			links, round := n.BuildBatchLinks(root, 2, 1), n.GetTime()
+			tips := []wire.Tip{buildTip(links[0], round+9), buildTip(links[1], round+1)}
+			n.lockAt(round+1, links...)
+			n.requireMerged(false, 1, tips...)
+			n.lockAt(round+9, links[0])
+			n.requireMerged(true, 1, tips...)
+			n.requireMerged(false, 1, tips[0], buildTip(links[1], round+2))
 		},
-		"no promise that the head has settled": func(n *testedNode, _ *evidence.Link) {
-			n.restart(wire.Summary{Promises: []*evidence.Opening{n.signOpening(1, nil)}})
-			roletest.RequireEqual(n.T, "promise count", len(n.query().Promises), 0)
+		"not by a shorter chain of a higher round": func(n *testedNode, root *evidence.Link) {
+			links, round := n.BuildBatchLinks(root, 2, 1), n.GetTime()
+			n.lockAt(round+9, links[0])
+			n.requireMerged(false, 1, buildTip(links[1], round))
 		},
-		"the promise of a certified opening link": func(n *testedNode, root *evidence.Link) {
-			n.certify(n.signOpeningLink(2, root))
-			n.restart()
-			roletest.RequireEqual(n.T, "promise", n.state.GetPromise(roletest.Sender), 2)
-		},
-		"the promise of an echo certificate": func(n *testedNode, root *evidence.Link) {
-			lower := n.signOpeningLink(2, root)
-			n.lock(n.BuildLink(root, n.signBatch(root, 1)))
-			n.merge(wire.Summary{Fork: []*evidence.Ready{n.signBatchLink(root).Ready, n.signBatchLink(root).Ready}})
-			n.supply(lower)
-			n.requireRejected(n.signOpening(3, lower))
-			n.restart()
-			roletest.RequireEqual(n.T, "promise", n.state.GetPromise(roletest.Sender), 2)
-		},
-		"no lock that a merged opening link releases": func(n *testedNode, root *evidence.Link) {
-			n.lock(n.signBatchLink(root))
-			opening := n.signOpeningLink(2, root)
-			n.supply(opening)
-			n.merge(summarizeTips(opening))
-			n.requireTips(opening)
-			n.restart()
-			n.requireTips(opening)
-		},
-		"no lock that the head contradicts, and none twice": func(n *testedNode, root *evidence.Link) {
-			n.lock(n.signBatchLink(root))
-			kept := n.lock(n.signBatchLink(n.certify(n.signBatchLink(root))))
-			n.locks.Links = append(n.locks.Links, kept)
-			n.restart()
-			roletest.RequireEqual(n.T, "lock count", n.state.CountLocks(roletest.Sender), 1)
-		},
-		"the fork of two merged locks": func(n *testedNode, root *evidence.Link) {
-			first, second := n.lock(n.signBatchLink(root)), n.signBatchLink(root)
-			n.supply(second)
-			n.merge(summarizeTips(second))
-			n.restart()
-			roletest.RequireEqual(n.T, "fork length", len(n.query().Fork), 2)
-			n.requireRejected(n.signBatchLink(n.certify(first)).Ready)
+		"if its tip is outranked or excluded": func(n *testedNode, root *evidence.Link) {
+			rival, link := n.buildLink(root), n.lock(n.buildLink(root))
+			n.requireMerged(true, 1, buildTip(rival, link.Ready.Time))
+			n.requireMerged(false, 1, buildTip(rival, link.Ready.Time+1))
+			n.deliver(link)
+			n.requireMerged(true, 1, buildTip(rival, link.Ready.Time+1))
 		},
 	})
 }
 
-func TestFalseForkIsIgnored(t *testing.T) {
+func TestTipAboveAConflictIsContradictedOnlyByItsOwnChain(t *testing.T) {
 	node, root := startNode(t)
-	links, old := node.BuildBatchLinks(root, 2, 1), []*evidence.Ready{node.signBatchLink(root).Ready, node.signBatchLink(root).Ready}
-	node.merge(wire.Summary{Fork: []*evidence.Ready{links[0].Ready, links[1].Ready}}, wire.Summary{Fork: old[:1]})
-	roletest.RequireEqual(t, "fork length", len(node.query().Fork), 0)
-	opening := node.certify(node.signOpeningLink(2, root))
-	node.merge(wire.Summary{Fork: old})
-	node.requireAccepted(node.signOpening(3, opening))
-}
-
-func TestLowerForkDoesNotReplaceAHigherOne(t *testing.T) {
-	node, root := startNode(t)
-	buildFork := func(incarnation uint64) wire.Summary {
-		opening := node.signOpeningLink(incarnation, root)
-		return wire.Summary{Fork: []*evidence.Ready{node.signBatchLink(opening).Ready, node.signBatchLink(opening).Ready}}
+	rivals, link := node.BuildBatchLinks(root, 3, 1), node.lock(node.buildLink(root))
+	descendants, round := node.BuildBatchLinks(link, 2, 1), link.Ready.Time
+	listResults := func() (results []bool) {
+		for _, test := range []struct {
+			tip   wire.Tip
+			links []*evidence.Link
+		}{
+			{buildTip(rivals[2], round), rivals}, {buildTip(rivals[2], round+1), rivals}, {buildTip(rivals[2], round), rivals[:2]},
+			{buildTip(descendants[1], round), descendants}, {buildTip(descendants[1], round), rivals},
+		} {
+			results = append(results, Merger{node.state}.IsContradicted(roletest.Sender, test.tip, test.links))
+		}
+		return results
 	}
-	higher := buildFork(3)
-	node.merge(buildFork(2), higher, buildFork(2))
-	roletest.RequireElements(t, "fork", node.query().Fork, higher.Fork...)
+	roletest.RequireElements(t, "results with a lock", listResults(), true, false, false, false, false)
+	node.deliver(link)
+	roletest.RequireElements(t, "results with a delivery", listResults(), true, true, false, false, false)
 }
 
-func TestLockedChainIsTheHighestOne(t *testing.T) {
-	node, root := startNode(t)
-	long, short := node.BuildBatchLinks(root, 2, 1), node.signBatchLink(root)
-	node.locks.Links = append(slices.Clone(long), short)
-	node.restart()
-	roletest.RequireElements(t, "locked links", node.state.GetLockedChain(roletest.Sender), long...)
-	links, _ := node.offloader.ReadChain(roletest.Sender, short.Ready.Digest)
-	roletest.RequireElements(t, "requested links", links, short)
-}
-
-func TestReleaseKeepsHigherLocksAndTheirAncestorsInOrder(t *testing.T) {
-	node, root := startNode(t)
-	ancestor := node.lock(node.signBatchLink(root))
-	higher, lower := node.lock(node.signOpeningLink(3, ancestor)), node.signOpeningLink(2, root)
-	node.supply(lower)
-	node.requireRejected(lower.Ready)
-	roletest.RequireLinks(t, "locked links", chain.WrapLinks(node.state.GetLockedChain(roletest.Sender)), ancestor, higher)
-	roletest.RequireEqual(t, "promise", node.state.GetPromise(roletest.Sender), 3)
-	roletest.RequireEqual(t, "acceptance", node.voter.AcceptEntry(higher.Ready), true)
-	roletest.RequireEqual(t, "HasWrite", node.Writes.HasWrite(), false)
-}
-
-func TestForkSurvivesARestartBesideAnotherProof(t *testing.T) {
-	runClauses(t, clauses{"of two batches": func(n *testedNode, root *evidence.Link) {
-		first, second := n.signBatchLink(root), n.signBatchLink(root)
-		n.merge(wire.Summary{Fork: []*evidence.Ready{first.Ready, second.Ready}})
-		n.state.Equivocations.recordProof(first.Subject, second.Subject)
-		n.flush()
-		n.restart()
-		roletest.RequireEqual(n.T, "fork length", len(n.query().Fork), 2)
-	}})
-}
-
-func TestEchoLockOfAnotherIncarnationIsNotMerged(t *testing.T) {
-	node, root := startNode(t)
-	node.merge(summarizeEchoLocks(node.signBatchLink(node.signOpeningLink(2, root))))
-	roletest.RequireEqual(t, "lock count", node.state.CountLocks(roletest.Sender), 0)
-}
-
-func TestRestoredLockIsCertifiedByItsCertificateAlone(t *testing.T) {
-	node, root := startNode(t)
-	link := node.lock(node.signBatchLink(root))
-	node.restart()
-	node.handleCertificate(node.Certify(node.GetTime(), link.Ready))
-	node.requireHeights(2, 1)
+// Each peer has absorbed a random part of the certificates of one tree. The node must merge whatever it holds.
+func TestChainOfAnyPeerSettlesItsSummaryAndSurvivesARestart(t *testing.T) {
+	for seed := range uint64(30) {
+		node, root := startNode(t)
+		peer, _ := startNode(t)
+		random, paths := rand.New(rand.NewPCG(seed, 0)), [][]*evidence.Link{{root}}
+		for range 12 {
+			path := paths[random.IntN(len(paths))]
+			paths = append(paths, append(slices.Clone(path), node.buildLink(path[len(path)-1])))
+		}
+		for _, offset := range random.Perm(12) {
+			[]*testedNode{node, peer}[random.IntN(2)].lockAt(node.GetTime()+evidence.Time(offset), paths[1+random.IntN(len(paths)-1)][1:]...)
+		}
+		locks := peer.state.GetCertified(roletest.Sender)
+		node.absorb(locks...)
+		node.requireLocks(chain.UnwrapLinks(node.state.GetCertified(roletest.Sender))...)
+		node.requireMerged(true, 1, slices.DeleteFunc(peer.summarize().Tips, func(tip wire.Tip) bool {
+			return Merger{node.state}.IsContradicted(roletest.Sender, tip, chain.UnwrapLinks(locks))
+		})...)
+	}
 }

@@ -9,18 +9,19 @@ import (
 )
 
 const (
-	// maxRecordCount and maxRecordBytes bound each list of records.
-	maxRecordCount, maxRecordBytes = 256, 16 << 20
+	// maxRecordBytes bounds each list of records. Each record counts as at least minRecordBytes, which bounds their number.
+	maxRecordBytes, minRecordBytes = 16 << 20, 64 << 10
 	// maxInFlightCount bounds the blocks that a relay has in flight, and the certificates that are kept for one.
 	maxInFlightCount = 5
-	// proposedLinkSize approximates the memory of a link without its payload.
-	proposedLinkSize = 512
+	// linkHeaderSize approximates the size of a link without its payload.
+	linkHeaderSize = 512
 )
 
 // blockRecord has what has arrived of one block.
 type blockRecord struct {
 	digest       evidence.Digest
 	relay        int
+	expiry       evidence.Time
 	hasBlock     bool
 	proposed     []*evidence.Link
 	certificates []*evidence.Certificate
@@ -34,7 +35,8 @@ type recordList struct {
 }
 
 // recentBlocks holds the fresh links that await a certificate, and the certified ones whose ancestors a lagging member is still
-// fetching. It is a cache: what it loses is fetched. The blocks of other members cannot evict those of the group's relays.
+// fetching. It is a cache: what it loses is fetched. The blocks of other members cannot evict those of
+// the group's relays, and in each list a flood evicts its own relay's blocks.
 type recentBlocks struct {
 	ofGroupRelays, ofOthers recordList
 }
@@ -50,7 +52,7 @@ func (b *recentBlocks) iterateRecords(yield func(*blockRecord) bool) {
 }
 
 // findOrAddRecord returns the record of the block with digest, and its list.
-func (b *recentBlocks) findOrAddRecord(digest evidence.Digest, relay int, isOfGroupRelay bool) (*blockRecord, *recordList) {
+func (b *recentBlocks) findOrAddRecord(digest evidence.Digest, header *evidence.BlockHeader, isOfGroupRelay bool) (*blockRecord, *recordList) {
 	for _, list := range [...]*recordList{&b.ofGroupRelays, &b.ofOthers} {
 		for _, record := range slices.Backward(list.records) {
 			if record.digest == digest {
@@ -61,22 +63,21 @@ func (b *recentBlocks) findOrAddRecord(digest evidence.Digest, relay int, isOfGr
 	list := &b.ofGroupRelays
 	if !isOfGroupRelay {
 		list = &b.ofOthers
-		list.limitRelay(relay)
 	}
-	record := &blockRecord{digest: digest, relay: relay}
+	record := &blockRecord{digest: digest, relay: header.Relay, expiry: header.Expiry}
 	list.records = append(list.records, record)
 	return record, list
 }
 
 func (b *recentBlocks) addBlock(block *wire.Block, isOfGroupRelay bool) *blockRecord {
-	record, list := b.findOrAddRecord(block.Digest, block.Header.Relay, isOfGroupRelay)
+	record, list := b.findOrAddRecord(block.Digest, &block.Header, isOfGroupRelay)
 	record.hasBlock, record.proposed = true, block.Proposed
 	list.updateSize(record)
 	return record
 }
 
 func (b *recentBlocks) addCertificate(certificate *evidence.Certificate, isOfGroupRelay bool) (record *blockRecord, isNewest bool) {
-	record, list := b.findOrAddRecord(certificate.BlockDigest, certificate.Relay, isOfGroupRelay)
+	record, list := b.findOrAddRecord(certificate.BlockDigest, &certificate.BlockHeader, isOfGroupRelay)
 	isNewest = list.records[len(list.records)-1] == record
 	if len(record.certificates) == maxInFlightCount {
 		record.certificates = slices.Delete(record.certificates, 0, 1)
@@ -86,38 +87,39 @@ func (b *recentBlocks) addCertificate(certificate *evidence.Certificate, isOfGro
 	return record, isNewest
 }
 
-// removeSettled removes the oldest records while all their links are delivered or excluded.
+// removeSettled removes the oldest records while all their links are delivered or excluded, and no missing part is expected.
 func (b *recentBlocks) removeSettled(state *State) {
 	isPending := func(link *evidence.Link) bool { return link.Ready.Height > state.GetDeliveredHeight(link.Ready.Sender) }
+	isSettled := func(record *blockRecord) bool {
+		isComplete := record.hasBlock && len(record.certificates) > 0 || record.expiry < state.member.Now.Time.Earliest
+		return isComplete && !slices.ContainsFunc(record.proposed, isPending)
+	}
 	for _, list := range [...]*recordList{&b.ofGroupRelays, &b.ofOthers} {
-		for len(list.records) > 0 && list.records[0].hasBlock && !slices.ContainsFunc(list.records[0].proposed, isPending) {
+		for len(list.records) > 0 && isSettled(list.records[0]) {
 			list.removeRecord(0)
 		}
 	}
 }
 
-// updateSize follows a change of record, and evicts the oldest records above the limits.
+// updateSize follows a change of record. Above the limit, it evicts the oldest records of the relay that has the most bytes.
 func (l *recordList) updateSize(record *blockRecord) {
-	l.size -= record.size
-	record.size = chain.SumPayloadSizes(record.proposed) + proposedLinkSize*int64(len(record.proposed))
+	size := chain.SumPayloadSizes(record.proposed) + linkHeaderSize*int64(len(record.proposed))
 	for _, certificate := range record.certificates {
-		record.size += int64(certificate.EstimateMemory())
+		size += int64(certificate.EstimateMemory())
 	}
-	for l.size += record.size; len(l.records) > maxRecordCount || len(l.records) > 1 && l.size > maxRecordBytes; {
-		l.removeRecord(0)
-	}
-}
-
-// limitRelay makes room for one more record of relay.
-func (l *recordList) limitRelay(relay int) {
-	count := 0
-	for index, record := range slices.Backward(l.records) {
-		if record.relay == relay {
-			if count++; count == maxInFlightCount {
-				l.removeRecord(index)
-				return
+	size = max(size, minRecordBytes)
+	l.size, record.size = l.size-record.size+size, size
+	for len(l.records) > 1 && l.size > maxRecordBytes {
+		sizeByRelay, evictedIndex := map[int]int64{}, 0
+		for _, other := range l.records {
+			sizeByRelay[other.relay] += other.size
+		}
+		for index, other := range l.records {
+			if sizeByRelay[other.relay] > sizeByRelay[l.records[evictedIndex].relay] {
+				evictedIndex = index
 			}
 		}
+		l.removeRecord(evictedIndex)
 	}
 }
 

@@ -32,7 +32,7 @@ type stream struct {
 type lockState struct {
 	// round is the highest of the certificates of the link and its descendants, so it is at most the parent's.
 	round evidence.Time
-	// lockedBy is at most the true time at which the link was locked, and lockedAt is the counter then.
+	// lockedBy is at most the true time at which the link was locked, or else the round of a rival. lockedAt is the counter at the lock.
 	lockedBy           evidence.Time
 	lockedAt           time.Duration
 	confirmationDigest evidence.Digest
@@ -100,5 +100,13 @@ func (s *stream) raiseRound(lockCount int, certificate *evidence.Certificate, ro
 	s.locks[lockCount-1].Certificate = certificate
 	for index := range lockCount {
 		s.lockStates[index].round = max(s.lockStates[index].round, round)
+	}
+}
+
+// recordRivalRound follows an outranked certificate, of round, that conflicts with the locks from index. A delivery of
+// theirs needs a higher round and so is later. Otherwise a sender that alternates the locks of others could block complete answers.
+func (s *stream) recordRivalRound(index int, round evidence.Time) {
+	for ; index < len(s.lockStates); index++ {
+		s.lockStates[index].lockedBy = max(s.lockStates[index].lockedBy, round)
 	}
 }

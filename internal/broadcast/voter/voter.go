@@ -38,11 +38,11 @@ type Voter struct {
 
 // pendingVote has the time of its block's arrival, and the verdicts on the confirmations.
 type pendingVote struct {
-	block    *wire.Block
-	vote     evidence.Vote
+	block *wire.Block
+	vote  evidence.Vote
 	// dueAt is the block's round, or the end of a confirmed link's stamp if that is later.
 	// A bulletin that is published after the delivery of another thus has the later interval.
-	dueAt evidence.Time
+	dueAt    evidence.Time
 	isSynced bool
 }
 

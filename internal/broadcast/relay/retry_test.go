@@ -1,0 +1,130 @@
+package relay
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/hillcrest-clearing/quorate/evidence"
+	"github.com/hillcrest-clearing/quorate/internal/broadcast/roletest"
+	"github.com/hillcrest-clearing/quorate/internal/wire"
+)
+
+func TestBlockCarriesTheCertificateAndTheConfirmationOfItsPredecessor(t *testing.T) {
+	r := startRelay(t, 4)
+	batches := r.buildBatches(roletest.Sender, 2, 1)
+	r.submit(batches[0])
+	first := r.takeBlock()
+	r.submit(batches[1])
+	r.certify(first)
+	second := r.takeBlock()
+	roletest.RequireElements(t, "confirmations", second.Confirmations,
+		wire.Confirmation{Sender: roletest.Sender, Ready: first.Proposed[0].Ready.Digest, Round: first.Round})
+	roletest.RequireEqual(t, "count of locks and repetitions", len(second.Locks)+len(second.Repetitions), 0)
+	r.certify(second)
+	roletest.RequireElements(t, "confirmed links", listConfirmed(r.drainBlocks()...), second.Proposed[0].Ready.Digest)
+	roletest.RequireEqual(t, "delivered height", r.state.GetDeliveredHeight(roletest.Sender), 3)
+}
+
+func TestFailedItemsAreRetriedWithTheirLocksAndAnotherEchoAtABoundedRate(t *testing.T) {
+	r := startRelay(t, 4)
+	links := r.buildLinks(roletest.Sender, 2)
+	r.lock(links[0])
+	r.submit(links[1].Subject)
+	blocks := r.rejectBlocks(2 * time.Second)
+	roletest.RequireBetween(t, "block count", len(blocks), 2, 20)
+	roletest.RequireElements(t, "first repetitions", blocks[0].Repetitions)
+	roletest.RequireLinks(t, "locks of the retry", blocks[1].Locks, links[0])
+	roletest.RequireElements(t, "entries of the retry", listEntries(blocks[1]), links[1].Subject)
+	roletest.RequireElements(t, "confirmations of the retry", listConfirmed(blocks[1]), links[0].Ready.Digest)
+	roletest.RequireElements(t, "repetitions", blocks[1].Repetitions, wire.Repetition{Sender: roletest.Sender, Ready: links[0].Ready.Digest})
+}
+
+func TestOnlyFailedItemsThatAreStillOutstandingAreRetried(t *testing.T) {
+	r := startRelay(t, 7)
+	const failed, exposed, settled, confirmed = 1, 2, 3, 4
+	r.exposed = []int{exposed}
+	own, overtaken, locked := r.buildBatches(failed, 3, 1), r.buildLinks(settled, 1)[0], r.lock(r.buildLinks(confirmed, 1)...)
+	r.submit(append(own, overtaken.Subject, r.buildBatches(exposed, 1, 1)[0])...)
+	block := r.takeBlock()
+	r.ledger.AbsorbLinks(slices.Concat(r.ConfirmChain(overtaken), r.ConfirmChain(locked)))
+	r.rejectItems(block, func(index int) bool { return index > 0 })
+	blocks := r.drainBlocks()
+	roletest.RequireElements(t, "entries", listEntries(blocks...), own[1:]...)
+	roletest.RequireEqual(t, "confirmation count", len(listConfirmed(blocks...)), 2)
+	roletest.RequireEqual(t, "delivered height", r.state.GetDeliveredHeight(failed), 4)
+}
+
+func TestSenderThatKeepsRepeatingIsLimitedAndDelaysNobody(t *testing.T) {
+	r := startRelay(t, 4)
+	repeated := r.buildBatches(roletest.Sender, 1, evidence.MaxBodySize)[0]
+	blockCount := 0
+	for range 20 {
+		r.submit(repeated)
+		blockCount += len(r.rejectBlocks(2 * r.Member.Timing.TickInterval))
+	}
+	roletest.RequireBetween(t, "block count", blockCount, 2, 5)
+	r.submit(r.BuildOpening(roletest.Sender, 2, r.roots[roletest.Sender]), r.buildBatches(roletest.Other, 1, 1)[0])
+	block := r.takeBlock()
+	roletest.RequireEqual(t, "item count", block.CountItems(), 2)
+	r.vote(block, 1)
+	r.vote(block, 2, 0)
+	r.takeUnverified(1)
+}
+
+func TestLockIsEchoedAgainIfItsRoundHasExpiredOrARivalHasHadAnEcho(t *testing.T) {
+	for name, prepare := range map[string]func(*testedRelay){
+		"expired": func(r *testedRelay) { r.AdvanceTime(r.Limits.BlockLifetime) },
+		"rival": func(r *testedRelay) {
+			r.submit(r.buildBatches(roletest.Sender, 1, 1)...)
+			r.takeBlock()
+			r.StartTerm(false)
+			r.StartTerm(true)
+		},
+	} {
+		r := startRelay(t, 4)
+		locks := r.CertifyChain(r.buildLinks(roletest.Sender, 1)...)
+		r.AdvanceTime(time.Second / 2)
+		prepare(r)
+		r.ledger.AbsorbLinks(locks)
+		blocks := r.drainBlocks()
+		roletest.RequireElements(t, name+": counts of repetitions and confirmations",
+			[]int{len(blocks[0].Repetitions), len(blocks[0].Confirmations)}, 1, 0)
+		roletest.RequireEqual(t, name+": confirmed round", blocks[1].Confirmations[0].Round, blocks[0].Round)
+	}
+}
+
+// The faulty sender has shown the last link to this member alone.
+func TestOverdueLinkIsConfirmedDespiteAHeadThatVotersLack(t *testing.T) {
+	for _, age := range []time.Duration{0, time.Minute} {
+		r := newSuccessor(t, 4)
+		links := r.buildLinks(roletest.Sender, 3)
+		r.lock(links...)
+		r.AdvanceTime(age)
+		r.QueueLinkConfirmation(roletest.Sender, links[1].Ready.Height)
+		hidden, hasHiddenItem := links[2].Ready.Digest, false
+		r.RunTicks(time.Second, func() {
+			r.runFor(0)
+			for _, sent := range roletest.TakeSent[*wire.Block](r.Fixture) {
+				isHidden := func(index int) bool {
+					return slices.Contains([]evidence.Digest{hidden, r.ComputeConfirmationDigest(hidden)}, sent.Message.Header.Entries[index])
+				}
+				hasHiddenItem = hasHiddenItem || isHidden(0)
+				r.rejectItems(sent.Message, isHidden)
+			}
+		})
+		roletest.RequireEqual(t, "delivered height", r.state.GetDeliveredHeight(roletest.Sender), links[1].Ready.Height)
+		roletest.RequireEqual(t, "attempt for the last link", hasHiddenItem, true)
+	}
+}
+
+func TestMemberThatRelaysForItselfPublishesNoVotesThatLackItsEcho(t *testing.T) {
+	r := newSuccessor(t, 4)
+	r.submit(r.buildBatches(roletest.Self, 1, 1)...)
+	block := r.takeBlock()
+	r.vote(block, 1)
+	r.vote(block, 2, 0)
+	r.runFor(r.Member.RelayTimeout)
+	roletest.RequireElements(t, "entries of the retry", listEntries(r.takeBlock()), listEntries(block)...)
+	r.takeUnverified(0)
+}
