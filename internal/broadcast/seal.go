@@ -22,11 +22,10 @@ func (e *Engine) Seal() {
 	e.roles.poll.Reset()
 }
 
-// FetchDeliveries has the links up to heights, which is indexed by sender, fetched from peer, which has delivered them.
-func (e *Engine) FetchDeliveries(now Now, peer int, heights []uint64) {
-	e.applyInput(now, func() {
-		e.roles.fetcher.RecordClaim(peer, catchup.Claim{Heights: heights, IsDelivered: true, IsSealed: true})
-	})
+// FetchHeads has the links up to heights, which are those of peer's heads in GetChain, fetched from peer.
+func (e *Engine) FetchHeads(now Now, peer int, heights []uint64) {
+	claim := catchup.Claim{Heights: heights, IsDelivered: e.roles.member.Roster.IsTwoPhase(), IsSealed: true}
+	e.applyInput(now, func() { e.roles.fetcher.RecordClaim(peer, claim) })
 }
 
 // NeedsRecovery reports whether the member has merged the backups of a restored group, which must close the epoch.
@@ -37,7 +36,11 @@ func (v View) HasStoredChains() bool {
 	return (v.IsRejoined() || v.NeedsRecovery()) && v.GetUnsyncedBytes() == 0
 }
 
-// GetChain returns sender's delivered head, and a copy of the locks above it.
+// GetChain returns the last link of sender that no other can replace, and a copy of the locks above it.
 func (v View) GetChain(sender int) (head evidence.Head, locks []evidence.Delivery) {
-	return v.roles.state.GetDeliveredHead(sender), slices.Clone(v.roles.state.GetCertified(sender))
+	state := v.roles.state
+	if !v.roles.member.Roster.IsTwoPhase() {
+		return state.GetHead(sender), nil
+	}
+	return state.GetDeliveredHead(sender), slices.Clone(state.GetCertified(sender))
 }

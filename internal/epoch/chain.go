@@ -3,22 +3,21 @@ package epoch
 import (
 	"bytes"
 	"cmp"
-	"math"
 	"slices"
 
 	"github.com/hillcrest-clearing/quorate/evidence"
 	"github.com/hillcrest-clearing/quorate/internal/broadcast/chain"
 )
 
-// Chain is one sender's delivered head, and the locked links that continue from it. Locks is immutable.
-// Its last link has a certificate, unless it is a ready lock of a three-phase epoch.
+// Chain is the last link of a sender for which evidence.Roster.IsCertified, and at most one window of locks that continue from it.
+// In a two-phase epoch the last lock has an echo certificate. In a three-phase epoch they are ready locks, which have none. Locks is immutable.
 type Chain struct {
 	Head  evidence.Head
 	Locks []evidence.Delivery
 }
 
 // attachLocks returns the chain from head through those of locks that are above it. It has no locks if those
-// do not continue from head, or exceed one window and lack the certificate that allows more.
+// do not continue from head, or exceed one window.
 func attachLocks(roster *evidence.Roster, head evidence.Head, locks []evidence.Delivery) Chain {
 	for len(locks) > 0 && locks[0].Ready.Height <= head.Height {
 		locks = locks[1:]
@@ -30,7 +29,7 @@ func attachLocks(roster *evidence.Roster, head evidence.Head, locks []evidence.D
 		}
 		tip = lock.GetHead()
 	}
-	if !chain.FitsWindow(roster, chain.UnwrapLinks(locks)) && !roster.IsCertified(locks[len(locks)-1]) {
+	if !chain.FitsWindow(roster, chain.UnwrapLinks(locks)) {
 		return Chain{Head: head}
 	}
 	return Chain{Head: head, Locks: locks}
@@ -84,12 +83,10 @@ func (c Chain) mergeChain(roster *evidence.Roster, other Chain) (merged Chain, k
 	return Chain{Head: c.Head, Locks: append(merged.Locks, theirs...)}, merged.getTip().Height
 }
 
-// computeRound returns that of the certificate of lock: 0 without one, and the maximum if no conflicting link can have one.
+// computeRound returns that of the certificate of lock, or 0.
 func computeRound(roster *evidence.Roster, lock evidence.Delivery) evidence.Time {
 	if lock.Certificate == nil {
 		return 0
-	} else if roster.IsCertified(lock) {
-		return math.MaxInt64
 	}
 	return roster.ComputeRound(&lock.Certificate.BlockHeader)
 }
@@ -116,16 +113,9 @@ func isOutranked(roster *evidence.Roster, branch, rival []evidence.Delivery) boo
 // The first release delivered a link on its ready certificate, so the other members may know a delivered link only as such a lock.
 func AddReadyLocks(roster *evidence.Roster, chains []Chain, links []*evidence.Link) {
 	branches := map[evidence.Digest][]evidence.Delivery{}
-	for _, own := range chains {
-		for index, lock := range own.Locks {
-			branches[lock.Ready.Digest] = own.Locks[:index+1]
-		}
-	}
 	for _, link := range links {
-		if own := &chains[link.Ready.Sender]; branches[link.Ready.Digest] == nil {
-			branch := append(slices.Clip(branches[link.Ready.Predecessor]), evidence.Delivery{Link: link})
-			branches[link.Ready.Digest] = branch
-			*own, _ = own.mergeChain(roster, attachLocks(roster, own.Head, branch))
-		}
+		own, branch := &chains[link.Ready.Sender], append(slices.Clip(branches[link.Ready.Predecessor]), evidence.Delivery{Link: link})
+		branches[link.Ready.Digest] = branch
+		*own, _ = own.mergeChain(roster, attachLocks(roster, own.Head, branch))
 	}
 }

@@ -13,7 +13,7 @@
 //  3. sends the messages of TakeOutput, and fetches the links of its claims.
 //
 // While sealed, it sends each rejoin answer inside an Answer, and calls Tick often.
-// It also does the latter while its engine needs a recovery. It gives the engine the locks of a LockReply before it calls Step.
+// It also does the latter while its engine needs a recovery. In a two-phase epoch, it gives the engine the locks of a LockReply before it calls Step.
 package epoch
 
 import (
@@ -60,7 +60,7 @@ type Outgoing struct {
 	Message Message
 }
 
-// Claim is a peer's statement that it has delivered the chains up to Heights, which is indexed by sender.
+// Claim is a peer's statement that it holds chains with heads at Heights, which is indexed by sender.
 type Claim struct {
 	Peer    int
 	Heights []uint64

@@ -123,37 +123,38 @@ func (d *Decoder) readTip(reader *codec.Reader) Tip {
 
 // readLockReply returns a reply that is valid only if reader has no error.
 func (d *messageDecoder) readLockReply(reader *codec.Reader) *LockReply {
-	reply := &LockReply{Locks: d.file.Roster.ReadLocks(reader, 2*wire.MaxChainLength)}
+	reply := &LockReply{Locks: d.file.Roster.ReadLocks(reader, wire.MaxChainLength)}
 	if reader.Err() == nil {
-		if err := d.verifyLocks(reply); err != nil {
+		if err := d.verifyLocks(reply.Locks); err != nil {
 			reader.Failf("%w", err)
 		}
 	}
 	return reply
 }
 
-// verifyLocks requires one chain with its payloads. A certificate vouches for the links up to it.
-// A ready lock above those needs its sender's signature and its echo certificate.
-func (d *messageDecoder) verifyLocks(reply *LockReply) error {
-	roster, locks, certified := d.file.Roster, reply.Locks, reply.ListCertifiedLocks()
-	if len(locks) == 0 || roster.IsTwoPhase() && len(certified) < len(locks) {
+// verifyLocks requires the Locks of a Chain, with their payloads. An echo certificate vouches for the links up to it.
+// A ready lock needs its sender's signature, and the echo certificate of its subject.
+func (d *messageDecoder) verifyLocks(locks []evidence.Delivery) error {
+	roster := d.file.Roster
+	if len(locks) == 0 || roster.IsTwoPhase() && locks[len(locks)-1].Certificate == nil {
 		return errors.New("locks do not end with a certificate")
 	}
+	var messages []wire.Message
 	for index, lock := range locks {
-		if batch := lock.GetBatch(); batch != nil && batch.Payload == nil {
+		switch batch := lock.GetBatch(); {
+		case batch != nil && batch.Payload == nil:
 			return fmt.Errorf("lock at height %d has no payload", lock.Ready.Height)
-		}
-		// Only the catch-up checks that a delivery is not of a branch that a restore has discarded.
-		if roster.IsConfirmed(lock) {
-			return fmt.Errorf("lock at height %d has a confirmation certificate", lock.Ready.Height)
-		}
-		if index > 0 && (lock.Ready.Sender != locks[0].Ready.Sender || !lock.Extends(locks[index-1].GetHead())) {
+		case roster.IsCertified(lock): // Only the catch-up checks that such a link is not of a branch that a restore has discarded.
+			return fmt.Errorf("lock at height %d has a final certificate", lock.Ready.Height)
+		case index > 0 && (lock.Ready.Sender != locks[0].Ready.Sender || !lock.Extends(locks[index-1].GetHead())):
 			return fmt.Errorf("lock at height %d does not extend the one before it", lock.Ready.Height)
+		case !roster.IsTwoPhase():
+			entries := []evidence.Entry{lock.Ready, lock.Subject}
+			messages = append(messages, &wire.Comparison{Entries: entries}, &wire.Certificate{Certificate: lock.Echo})
 		}
 	}
-	messages := []wire.Message{&wire.Supply{Locks: certified}}
-	for _, lock := range locks[len(certified):] {
-		messages = append(messages, &wire.Comparison{Entries: []evidence.Entry{lock.Ready, lock.Subject}}, &wire.Certificate{Certificate: lock.Echo})
+	if roster.IsTwoPhase() {
+		messages = append(messages, &wire.Supply{Locks: locks})
 	}
 	job := d.verifier.Prepare(messages...)
 	d.signatureCount += job.GetSignatureCount()

@@ -30,7 +30,7 @@ type senderLocks struct {
 	isRequested bool
 }
 
-// updateChains takes the locks of chains the first time, and later only their delivered heads.
+// updateChains takes the locks of chains the first time, and later only their heads.
 func (c *Closer) updateChains(chains []Chain) {
 	if c.senders == nil {
 		for _, sealed := range chains {
@@ -126,7 +126,7 @@ func (c *Closer) mergeLocks(peer *peerState, reply *LockReply) {
 	}
 }
 
-// findChain returns one that has head, which is not below the delivered one.
+// findChain returns one that has head, which is not below s.Head.
 func (s *senderLocks) findChain(head evidence.Position) (found Chain, isFound bool) {
 	if s.hasPosition(head) {
 		return s.Chain, true
@@ -151,7 +151,7 @@ func (c *Closer) acceptsHeads(proposer int, heads []evidence.Position) bool {
 	return isAccepted
 }
 
-// storeChains stores the undelivered links up to heads that this member holds, and reports whether it has succeeded.
+// storeChains stores the locks up to heads that this member holds, and reports whether it has succeeded.
 // A prepare certificate can decide them in any later ballot, even if a certificate that was hidden has outranked them meanwhile.
 func (c *Closer) storeChains(heads []evidence.Position) bool {
 	var links []evidence.Delivery

@@ -14,7 +14,7 @@ import (
 	"github.com/hillcrest-clearing/quorate/internal/testkit/testroster"
 )
 
-// extendLocks returns locks, a chain of sender 0, with a further link that is certified in round. The first is an opening entry.
+// extendLocks returns locks, a chain of sender 0, with a further link that is locked in round. The first is an opening entry.
 func extendLocks(group *testroster.Group, locks []evidence.Delivery, round evidence.Time) []evidence.Delivery {
 	if len(locks) == 0 {
 		return appendLock(group, nil, group.SignOpening(0, 1, evidence.Head{}), round)
@@ -26,7 +26,11 @@ func extendLocks(group *testroster.Group, locks []evidence.Delivery, round evide
 func appendLock(group *testroster.Group, locks []evidence.Delivery, subject evidence.Entry, round evidence.Time) []evidence.Delivery {
 	head := chain.ComputeHead(evidence.Head{}, chain.UnwrapLinks(locks))
 	link := group.SignLink(head, subject, group.Certify(startTime+round, subject))
-	return append(slices.Clip(locks), evidence.Delivery{Link: link, Certificate: group.Certify(startTime+round, link.Ready)})
+	locks = append(slices.Clip(locks), evidence.Delivery{Link: link})
+	if !group.IsTwoPhase() {
+		return locks
+	}
+	return repeatEcho(group, locks, round)
 }
 
 // repeatEcho returns locks with a certificate of round for the last one.
@@ -34,10 +38,6 @@ func repeatEcho(group *testroster.Group, locks []evidence.Delivery, round eviden
 	locks = slices.Clone(locks)
 	locks[len(locks)-1].Certificate = group.Certify(startTime+round, locks[len(locks)-1].Ready)
 	return locks
-}
-
-func removeCertificates(locks []evidence.Delivery) []evidence.Delivery {
-	return chain.WrapLinks(chain.UnwrapLinks(locks))
 }
 
 func getLockTip(locks []evidence.Delivery) evidence.Position { return Chain{Locks: locks}.getTip() }
@@ -114,7 +114,7 @@ func TestUpgradeCoversTheReadyLocksOfEveryVoter(t *testing.T) {
 	group := testroster.NewThreePhaseGroup(memberCount)
 	for seed := range *seedCount {
 		s := newSimulationOf(t, seed, testroster.Epoch{Group: group, File: group.NewRosterFile()}, liarCount)
-		locks := removeCertificates(s.links)
+		locks := s.links
 		for _, p := range s.processes {
 			p.locks = locks[:s.random.IntN(maxHeight)]
 		}
@@ -164,7 +164,7 @@ func TestRankOfReadyLocks(t *testing.T) {
 		"an earlier incarnation":          {nil, slices.Concat(reopened, longer[1:]), reopened},
 		"a rival of a certified link":     {batch, reopened, batch},
 	} {
-		chains := []Chain{{Locks: test.certified}}
+		chains := []Chain{{Head: chain.ComputeHead(evidence.Head{}, chain.UnwrapLinks(test.certified))}}
 		if AddReadyLocks(group.Roster, chains, chain.UnwrapLinks(test.stored)); chains[0].getTip() != getLockTip(test.expected) {
 			t.Errorf("%s: tip is %v, expected %v", name, chains[0].getTip(), getLockTip(test.expected))
 		}
@@ -179,7 +179,7 @@ func TestDecoderRefusesInvalidLocks(t *testing.T) {
 		for name, damage := range map[string]func(lock *evidence.Delivery){
 			"no payload":      func(lock *evidence.Delivery) { lock.GetBatch().Payload = nil },
 			"another payload": func(lock *evidence.Delivery) { lock.GetBatch().Payload[len(lock.GetBatch().Payload)-1]++ },
-			"a forged vote":   func(lock *evidence.Delivery) { lock.Certificate.Votes[0].Signature[0]++ },
+			"a confirmation":  func(lock *evidence.Delivery) { lock.Certificate = group.Confirm(startTime, lock.Ready) },
 			"no certificate and no valid signature": func(lock *evidence.Delivery) {
 				lock.Certificate = nil
 				lock.Ready.Signature[0]++
@@ -188,7 +188,10 @@ func TestDecoderRefusesInvalidLocks(t *testing.T) {
 			invalid[name] = extendLocks(group, opening, 2)
 			damage(&invalid[name][1])
 		}
-		if !group.IsTwoPhase() {
+		if group.IsTwoPhase() {
+			invalid["a forged vote"] = extendLocks(group, opening, 2)
+			invalid["a forged vote"][1].Certificate.Votes[0].Signature[0]++
+		} else {
 			echo := group.Certify(startTime, valid[1].Subject)
 			echo.Votes[0].Signature[0]++
 			link := group.SignLink(opening[0].GetHead(), valid[1].Subject, group.NewCertificate(echo.BlockHeader, echo.Votes))

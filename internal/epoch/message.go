@@ -68,15 +68,6 @@ func (m *LockReply) Append(buffer []byte) []byte {
 	return evidence.AppendDeliveries(append(buffer, kindLockReply), m.Locks)
 }
 
-// ListCertifiedLocks returns m.Locks up to the last one that has a certificate.
-func (m *LockReply) ListCertifiedLocks() []evidence.Delivery {
-	locks := m.Locks
-	for len(locks) > 0 && locks[len(locks)-1].Certificate == nil {
-		locks = locks[:len(locks)-1]
-	}
-	return locks
-}
-
 // Status is what a sealed member sends at the start of each ballot.
 type Status struct {
 	// Ballot is 0 if the member has no trusted time.
@@ -85,7 +76,7 @@ type Status struct {
 	PreparedBallot evidence.Time
 	// Ticket is nil if the member does not offer to propose.
 	Ticket *wire.Ticket
-	// Heights are the member's delivered heights, or nil before it has rejoined.
+	// Heights are those of the heads of the member's chains, or nil before it has rejoined.
 	Heights []uint64
 	// Tips has one for each sender with locks above Heights.
 	Tips []Tip

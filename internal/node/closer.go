@@ -102,7 +102,7 @@ func (d *closerDriver) applyInput(input func(closer *epoch.Closer, now epoch.Now
 	}
 	for _, claim := range output.Claims {
 		d.node.driver.applyInput(func(engine *broadcast.Engine, now broadcast.Now) {
-			engine.FetchDeliveries(now, claim.Peer, claim.Heights)
+			engine.FetchHeads(now, claim.Peer, claim.Heights)
 		})
 	}
 	return isStored
@@ -153,9 +153,9 @@ func (d *closerDriver) handleMessage(peer int, data []byte) error {
 	if err != nil {
 		return err
 	}
-	if reply, isReply := message.(*epoch.LockReply); isReply {
+	if reply, isReply := message.(*epoch.LockReply); isReply && d.node.roster.IsTwoPhase() {
 		d.node.driver.applyInput(func(engine *broadcast.Engine, now broadcast.Now) {
-			engine.Step(now, peer, &wire.Supply{Purpose: wire.PurposePush, Locks: reply.ListCertifiedLocks()})
+			engine.Step(now, peer, &wire.Supply{Purpose: wire.PurposePush, Locks: reply.Locks})
 		})
 	}
 	var isSealed bool
