@@ -1,6 +1,6 @@
 # F199: a seal of the second release in which too many hosts leave
 
-**Found by** the model that fixed [F195](bug-F195-seal-without-key-statements.md), as its remainder. It was shown in a package test only. Open.
+**Found by** the model that fixed [F195](bug-F195-seal-without-key-statements.md), as its remainder. It was shown in a package test only.
 
 **How it shows.** The second release accepted a successor in which more than `q-f-1` hosts leave. If the group upgrades while at most `f` members are sealed for one, those members publish nothing
 and their rejoin answers do not count. With `f` others down, nobody rejoins. Nothing is lost.
@@ -14,3 +14,5 @@ for the reasons in F195's table.
 Otherwise run a quorum of other members and apply another successor at one of them. The sealed node follows that closing.
 
 **Test.** `TestGroupReplacesASuccessorOfAnEarlierReleaseInWhichTooManyHostsLeave` in `node` expects the failure, and then requires that another successor ends it.
+
+**Closed** by the [upgrade to two phases](two-phase-closing.md): all members are then sealed, so the rejoin answers count, and the sealed member follows the self-successor.

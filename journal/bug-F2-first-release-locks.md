@@ -37,3 +37,5 @@ The other members cannot tell it from a faulty sender, or the lock from one that
 `TestUnfilteredSearchIsServedWithoutTheSenderOfAnInheritedLock` in `node` is expected to fail.
 
 **Cost.** A new list in the closing's status message. Complete answers wait after an upgrade until the locks are certified. A sender that was faulty before the upgrade can keep unfiltered searches at 503 until the roster changes.
+
+**Closed** by the [upgrade to two phases](two-phase-closing.md), which closes the epoch before any node is live, and has replaced the claims and denials.

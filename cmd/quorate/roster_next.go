@@ -90,9 +90,7 @@ current members. A member that it removes has no part in it. A limit that is not
 			if err := errors.Join(addedError, replacedError); err != nil {
 				return newUsageError(err)
 			}
-			// The roster of an earlier release has no stamp window.
-			currentLimits := fillLimits(current.Roster.Limits, evidence.ComputeDefaultLimits(current.Roster.GetMemberCount()))
-			change.Limits = fillLimits(change.Limits, currentLimits)
+			change.Limits = fillLimits(change.Limits, current.Roster.Limits)
 			successor, err := ceremony.CreateSuccessor(current, change)
 			if err != nil {
 				return newUsageError(err)

@@ -35,7 +35,7 @@ Exit with 0 if the roster is fully signed, 1 if not, and 2 if FILE is not a read
 			printRosterTerms(output, file.Roster)
 			printRosterMembers(output, file)
 			if file.Roster.IsSelfSuccessor {
-				printSelfSuccession(output, file.Roster)
+				printSelfSuccession(output, file)
 			} else {
 				printRosterApprovals(output, file)
 				printRosterChanges(output, file)
@@ -94,8 +94,12 @@ func describeSignature(signature *evidence.Signature, isValid bool) string {
 	return "valid"
 }
 
-func printSelfSuccession(output io.Writer, roster *evidence.Roster) {
+func printSelfSuccession(output io.Writer, file *evidence.RosterFile) {
+	roster := file.Roster
 	fmt.Fprintf(output, "The nodes have continued epoch %d with the same members, keys and limits.\n", roster.Epoch-1)
+	if !file.Predecessor.Roster.IsTwoPhase() {
+		fmt.Fprintln(output, "That was the upgrade from an earlier release, which has added stamp_window.")
+	}
 	if roster.IsRecovery() {
 		fmt.Fprintf(output, "That was a restore from backups. Sequences continue above %d.\n", roster.SequenceFloor)
 	}

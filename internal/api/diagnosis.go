@@ -201,7 +201,7 @@ func (d *diagnoser) diagnoseReadiness() {
 		}
 		action := "Check this host's network and peer_listen, then the unreachable members. The node resumes by itself."
 		if state.IsUpgrading {
-			action = "The epoch is that of an earlier release: upgrade the unreachable members, since other releases cannot connect. " + action
+			action = "The epoch is that of an earlier release: upgrade the unreachable members, or they cannot connect. " + action
 		}
 		d.addError("no_quorum", fmt.Sprintf("This node reaches %d of %d members, itself included, and needs %d. "+
 			"It refuses to publish, and its streams are not live.",

@@ -20,6 +20,10 @@ type Change struct {
 // CreateSuccessor returns the unsigned roster of the epoch after that of current, which is verified.
 func CreateSuccessor(current *evidence.RosterFile, change Change) (*evidence.RosterFile, error) {
 	roster := current.Roster
+	if !roster.IsTwoPhase() {
+		return nil, fmt.Errorf("epoch %d is that of an earlier release, and the upgrade of the nodes ends it: "+
+			"run `quorate roster fetch` at an upgraded node, and draft from its result", roster.Epoch)
+	}
 	if err := change.validateNames(roster); err != nil {
 		return nil, err
 	}

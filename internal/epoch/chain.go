@@ -10,7 +10,8 @@ import (
 )
 
 // Chain is the last link of a sender for which evidence.Roster.IsCertified, and at most one window of locks that continue from it.
-// In a two-phase epoch the last lock has an echo certificate. In a three-phase epoch they are ready locks, which have none. Locks is immutable.
+// In a two-phase epoch the last lock has an echo certificate. In a three-phase epoch they are ready locks, which have none.
+// Locks is immutable.
 type Chain struct {
 	Head  evidence.Head
 	Locks []evidence.Delivery

@@ -13,7 +13,8 @@
 //  3. sends the messages of TakeOutput, and fetches the links of its claims.
 //
 // While sealed, it sends each rejoin answer inside an Answer, and calls Tick often.
-// It also does the latter while its engine needs a recovery. In a two-phase epoch, it gives the engine the locks of a LockReply before it calls Step.
+// It also does the latter while its engine needs a recovery.
+// In a two-phase epoch, it gives the engine the locks of a LockReply before it calls Step.
 package epoch
 
 import (

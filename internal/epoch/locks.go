@@ -86,7 +86,8 @@ func (c *Closer) requestMissingTips() {
 		}
 		// A peer's rate may end before the last request.
 		for _, index := range c.random.Perm(len(peer.status.Tips)) {
-			if tip := peer.status.Tips[index]; !isRequested[tip] && c.canAttach(peer, tip.Sender) && !c.senders[tip.Sender].hasDigest(tip.Digest) {
+			tip := peer.status.Tips[index]
+			if !isRequested[tip] && c.canAttach(peer, tip.Sender) && !c.senders[tip.Sender].hasDigest(tip.Digest) {
 				isRequested[tip] = true
 				c.sendMessage(member, &LockRequest{Tip: tip})
 			}

@@ -87,7 +87,8 @@ func newSimulationOf(t *testing.T, seed int, epoch testroster.Epoch, liarCount i
 		s.links = extendLocks(epoch.Group, s.links, round)
 	}
 	for index := range memberCount + liarCount {
-		started := &process{member: index % memberCount, isLiar: index%memberCount < liarCount, preparedLinks: map[evidence.Digest]*evidence.Link{}}
+		started := &process{member: index % memberCount, isLiar: index%memberCount < liarCount}
+		started.preparedLinks = map[evidence.Digest]*evidence.Link{}
 		s.startProcess(started)
 		s.processes = append(s.processes, started)
 	}

@@ -44,7 +44,8 @@ func (p *Part) StorePreparedLinks(links []evidence.Delivery) error {
 	if err != nil {
 		return err
 	}
-	return textfile.Store(filepath.Join(p.Directory, PreparedLinksName, fmt.Sprintf("%010d", len(paths))), evidence.AppendDeliveries(nil, links))
+	path := filepath.Join(p.Directory, PreparedLinksName, fmt.Sprintf("%010d", len(paths)))
+	return textfile.Store(path, evidence.AppendDeliveries(nil, links))
 }
 
 // collectClosingLinks returns the ancestors of the retained heads among stored and the prepared links, keyed by digest.
@@ -106,5 +107,6 @@ func removeEchoCertificates(roster *evidence.Roster, links []evidence.Delivery) 
 
 // RemovePreparedLinks requires that p is closed, and that its store has all retained links.
 func (p *Part) RemovePreparedLinks() error {
-	return errors.Join(os.RemoveAll(filepath.Join(p.Directory, inheritedLocksName)), os.RemoveAll(filepath.Join(p.Directory, PreparedLinksName)))
+	err := os.RemoveAll(filepath.Join(p.Directory, inheritedLocksName))
+	return errors.Join(err, os.RemoveAll(filepath.Join(p.Directory, PreparedLinksName)))
 }

@@ -27,9 +27,10 @@ func TestClosedEpochDeliversOnlyTheLocksThatLeadToItsClosing(t *testing.T) {
 			t.Parallel()
 			f := newForkFixture(t)
 			locks, end := f.halt, f.halt[1]
-			if name == "above the locks" {
+			switch name {
+			case "above the locks":
 				locks, end = f.halt[:2], f.halt[2]
-			} else if name == "on a rival" {
+			case "on a rival":
 				end = f.resumed[2]
 			}
 			f.closeEpoch(t, store.Write{Deliveries: f.opening, Locks: durable.Locks{Certified: f.echoLinks(locks)}}, end)

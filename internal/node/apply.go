@@ -22,10 +22,12 @@ func (n *Node) ApplyRoster(ctx context.Context, file *evidence.RosterFile) error
 		present := n.collectPresentAddresses()
 		current, file := config.CopyWithAddresses(n.history.GetLastPart().File, present), config.CopyWithAddresses(file, present)
 		_, err := current.MergeEpochs(file)
-		if errors.Is(err, evidence.ErrTwoSuccessors) && current.GetSequenceFloor() != file.GetSequenceFloor() {
-			return fmt.Errorf("%w; a restore has begun a new epoch: run `quorate roster fetch`, and draft from its result", err)
-		} else if errors.Is(err, evidence.ErrTwoSuccessors) && current.Roster.IsSelfSuccessor {
-			return fmt.Errorf("%w; an upgrade has begun a new epoch: run `quorate roster fetch`, and draft from its result", err)
+		cause, isRestored := "an upgrade", current.GetSequenceFloor() != file.GetSequenceFloor()
+		if isRestored {
+			cause = "a restore"
+		}
+		if errors.Is(err, evidence.ErrTwoSuccessors) && (isRestored || current.Roster.IsSelfSuccessor) {
+			return fmt.Errorf("%w; %s has begun a new epoch: run `quorate roster fetch`, and draft from its result", err, cause)
 		} else if err != nil || file.Roster.Epoch <= current.Roster.Epoch {
 			return err
 		}

@@ -23,7 +23,7 @@ const superblockRenewalInterval = time.Second
 // and otherwise returns the result of superblock.MarkIfRestored. fileSystem is nil for the operating system's.
 func AdmitDataDirectory(settings *config.Node, fileSystem disk.FS) (isCopy bool, err error) {
 	if roster := settings.Roster; !roster.IsTwoPhase() && roster.GetMemberCount() > evidence.MaxClosingMemberCount {
-		return false, fmt.Errorf("the roster is of an earlier release and has %d members, but an upgrade can close the epoch of at most %d: "+
+		return false, fmt.Errorf("the roster is of an earlier release and has %d members, but an upgrade allows at most %d: "+
 			"keep that release, or create a new group", roster.GetMemberCount(), evidence.MaxClosingMemberCount)
 	}
 	options := store.Options{Directory: settings.DataDirectory, FS: fileSystem}
