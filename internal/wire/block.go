@@ -110,7 +110,9 @@ func (m *Block) readFields(roster *evidence.Roster, from int, reader *codec.Read
 			return Repetition{Sender: roster.ReadMember(reader), Ready: evidence.ReadDigest(reader)}
 		}),
 		Confirmations: codec.ReadList(reader, "confirmation", MaxBlockItemCount, func() Confirmation {
-			return Confirmation{Sender: roster.ReadMember(reader), Ready: evidence.ReadDigest(reader), Round: evidence.Time(reader.ReadUint64())}
+			return Confirmation{
+				Sender: roster.ReadMember(reader), Ready: evidence.ReadDigest(reader), Round: evidence.Time(reader.ReadUint64()),
+			}
 		}),
 	}
 	if reader.Err() != nil {

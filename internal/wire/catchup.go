@@ -23,7 +23,7 @@ const (
 type Heads struct {
 	Heights []uint64
 	// If SentAt > 0, it is at most the true time of the claim, and CertifiedCounts has each
-	// sender's number of certified links above Heights. The message then also serves as a Progress.
+	// sender's number of locks above Heights. The message then also serves as a Progress.
 	SentAt          evidence.Time
 	CertifiedCounts []uint64
 }

@@ -211,10 +211,28 @@ func TestThreePhaseEpochHasNoFreshLinks(t *testing.T) {
 func TestBlockDigestCoversTheRoundOfEachConfirmation(t *testing.T) {
 	f := newFixture()
 	computeDigest := func(firstRound, secondRound evidence.Time) evidence.Digest {
-		confirmations := []wire.Confirmation{{Ready: evidence.Digest{1}, Round: firstRound}, {Ready: evidence.Digest{2}, Round: secondRound}}
+		confirmations := []wire.Confirmation{{Round: firstRound}, {Ready: evidence.Digest{2}, Round: secondRound}}
 		return wire.NewBlock(f.Roster, 0, testTime, wire.Items{Confirmations: confirmations}).Digest
 	}
 	if digest := computeDigest(1, 2); digest == computeDigest(1, 3) || digest == computeDigest(2, 1) {
 		t.Errorf("blocks with other rounds have the same digest, %s", digest)
+	}
+}
+
+func TestLongestLockReplyFitsTheChainSize(t *testing.T) {
+	f := newFixture()
+	head, entries := f.delivery.GetHead(), make([]evidence.Digest, evidence.MaxBlockEntryCount)
+	for index := range entries {
+		entries[index] = evidence.Digest{byte(index), byte(index >> 8)}
+	}
+	reply := &wire.LockReply{Summary: wire.Summary{Tips: make([]wire.Tip, wire.MaxChainLength)}}
+	for range wire.MaxChainLength {
+		content := evidence.Content{Body: make([]byte, f.Limits.WindowBytes/wire.MaxChainLength-64)}
+		link := f.SignLink(head, f.SignBatch(0, head, testTime, content), f.locks[1].Certificate)
+		head, entries[0] = link.GetHead(), link.Ready.Digest
+		reply.Chain = append(reply.Chain, evidence.Delivery{Link: link, Certificate: f.CertifyDigests(testTime, slices.Clone(entries)...)})
+	}
+	if size, limit := len(wire.Append(nil, reply)), wire.ComputeMaxChainSize(f.Roster); size > limit {
+		t.Errorf("size is %d, expected at most %d", size, limit)
 	}
 }

@@ -158,7 +158,8 @@ func TestNewestCertificateOfAThreePhaseEpochVouchesForEarlierOnes(t *testing.T) 
 		"forged certificate": {Link: voucher, Certificate: f.forgeVote(f.Certify(1e18, voucher.Ready), 1)},
 	} {
 		supply := &wire.Supply{Deliveries: []evidence.Delivery{{Link: deliveries[0].Link, Certificate: forged}, last}}
-		if decoded, err := wire.Decode(f.Roster, 0, wire.Append(nil, supply)); err == nil && wire.NewVerifier(f.Roster).Prepare(decoded).Run() == nil {
+		decoded, err := wire.Decode(f.Roster, 0, wire.Append(nil, supply))
+		if err == nil && wire.NewVerifier(f.Roster).Prepare(decoded).Run() == nil {
 			t.Errorf("a link with %s vouches for a forged echo certificate, expected an error", name)
 		}
 	}

@@ -74,8 +74,8 @@ func TestClaimOfASealedPeerIsFetchedWithoutTheUsualLag(t *testing.T) {
 
 func TestFetchStartsBelowLocksOnlyForTheirConfirmationOrARival(t *testing.T) {
 	for _, test := range []struct {
-		claims                                         []Claim
-		expectedWithThreePhases, expectedWithTwoPhases uint64
+		claims                           []Claim
+		threePhaseHeight, twoPhaseHeight uint64
 	}{
 		{[]Claim{{Heights: []uint64{0, 3, 0, 0}, IsDelivered: true}}, 1, 1},
 		{[]Claim{{Heights: []uint64{0, 4, 0, 0}, IsDelivered: true}}, 3, 1},
@@ -85,7 +85,7 @@ func TestFetchStartsBelowLocksOnlyForTheirConfirmationOrARival(t *testing.T) {
 		{[]Claim{{Heights: []uint64{0, 4, 0, 0}}, {Heights: []uint64{0, 3, 0, 0}, IsDelivered: true}}, 3, 1},
 		{[]Claim{{Heights: []uint64{0, 3, 0, 0}, IsDelivered: true}, {Heights: []uint64{0, 3, 0, 0}}}, 1, 1},
 	} {
-		for window, expected := range map[time.Duration]uint64{0: test.expectedWithThreePhases, time.Millisecond: test.expectedWithTwoPhases} {
+		for window, expected := range map[time.Duration]uint64{0: test.threePhaseHeight, time.Millisecond: test.twoPhaseHeight} {
 			f := newTestedFetcher(t)
 			f.Limits.StampWindow = window
 			f.delivered[roletest.Sender], f.certified[roletest.Sender] = 1, make([]evidence.Delivery, 2)
@@ -93,7 +93,7 @@ func TestFetchStartsBelowLocksOnlyForTheirConfirmationOrARival(t *testing.T) {
 				f.RecordClaim(roletest.Other, claim)
 			}
 			height := f.requireFetches(time.Second, 1)[0].Message.Heights[roletest.Sender]
-			roletest.RequireEqual(t, fmt.Sprintf("height with the stamp window %s after the claims %+v", window, test.claims), height, expected)
+			roletest.RequireEqual(t, fmt.Sprintf("height with the window %s after %+v", window, test.claims), height, expected)
 		}
 	}
 }

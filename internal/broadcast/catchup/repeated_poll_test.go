@@ -43,7 +43,7 @@ func TestMemberThatLagsByMoreThanTheRepeatIntervalStaysCurrent(t *testing.T) {
 	const lagCount = 5
 	p := newTestedPoll(t, 4)
 	step := 2 * getRepeatInterval(p.Roster) / lagCount
-	for height := uint64(0); height < 100; height++ {
+	for height := range uint64(100) {
 		p.delivered[roletest.Sender] = height
 		p.HandleSync([]evidence.Delivery{buildDelivery(roletest.Sender, height, 1)})
 		if p.answerPolls(step, 3, height+lagCount); time.Duration(height)*step > ComputeMaxLag(p.Roster) {

@@ -257,7 +257,9 @@ func (r *Rejoin) HandleLockReply(peer int, reply *wire.LockReply) {
 // listMissingTips returns the tips of reply that its chain does not show to be outranked or excluded.
 func (r *Rejoin) listMissingTips(reply *wire.LockReply) []wire.Tip {
 	links := chain.UnwrapLinks(reply.Chain)
-	return slices.DeleteFunc(slices.Clone(reply.Summary.Tips), func(tip wire.Tip) bool { return r.ports.IsContradicted(reply.Sender, tip, links) })
+	return slices.DeleteFunc(slices.Clone(reply.Summary.Tips), func(tip wire.Tip) bool {
+		return r.ports.IsContradicted(reply.Sender, tip, links)
+	})
 }
 
 // MergeAnswers merges what new links have made verifiable. It takes up to n² steps.

@@ -31,7 +31,8 @@ func newTestedRejoin(t *testing.T, memberCount int) *testedRejoin {
 	r.Rejoin = New(r.Member, r.Writes, Ports{
 		GetHead: func(int) evidence.Head { return evidence.Head{Position: evidence.Position{Height: r.height}} },
 		MergeSummary: func(summary *wire.SenderSummary) bool {
-			return summary.Height <= r.height && !slices.ContainsFunc(summary.Tips, func(tip wire.Tip) bool { return tip.Height > r.height })
+			isMissing := func(tip wire.Tip) bool { return tip.Height > r.height }
+			return summary.Height <= r.height && !slices.ContainsFunc(summary.Tips, isMissing)
 		},
 		AbsorbLinks: func(links []evidence.Delivery) bool {
 			r.absorbedCount += len(links)

@@ -79,8 +79,8 @@ func (r *Reporter) buildReport() wire.Report {
 
 // HandleLockRequest answers request with the present locks.
 func (r *Reporter) HandleLockRequest(peer int, request *wire.LockRequest) {
-	reply := &wire.LockReply{Nonce: request.Nonce, ProcessID: r.member.ProcessID, Sender: request.Sender, Summary: r.ports.Summarize(request.Sender)}
-	if len(reply.Summary.Tips) > 0 {
+	reply := &wire.LockReply{Nonce: request.Nonce, ProcessID: r.member.ProcessID, Sender: request.Sender}
+	if reply.Summary = r.ports.Summarize(request.Sender); len(reply.Summary.Tips) > 0 {
 		reply.Chain = slices.Clone(r.ports.GetLocks(request.Sender))
 	}
 	r.member.Send(peer, reply)

@@ -20,7 +20,7 @@ type restoreGuard struct {
 	sources []source
 	// isCopy is true if the data directory is a marked or recognized copy.
 	isCopy bool
-	// hadLinks is true if this member had a certified link before the queries that sources have answered.
+	// hadLinks is true if this member had a link before the queries that sources have answered.
 	hadLinks bool
 	// fetchingUntil is one AnswerWindow after the last call of RecordUnlockedLink.
 	fetchingUntil time.Duration
@@ -115,7 +115,7 @@ func (g *restoreGuard) computeVerdict(pending []*answer) (_ verdict, awaited []i
 	return verdictWait, awaited
 }
 
-// isFetching reports whether certified links still arrive that the merged answers did not cover, although the group
+// isFetching reports whether deliveries still arrive that the merged answers did not cover, although the group
 // does not vote. That shows backups of different ages that their members could not recognize, such as block-level snapshots.
 func (g *restoreGuard) isFetching(answers []*answer) bool {
 	if g.member.Now.Counter >= g.fetchingUntil {
@@ -125,8 +125,8 @@ func (g *restoreGuard) isFetching(answers []*answer) bool {
 	return len(slices.DeleteFunc(slices.Clone(answers), isOther)) < g.getIntersectionSize()
 }
 
-// RecordUnlockedLink follows the fetch of a certified link that this member had not locked, of a sender without a known
-// fork. Once q-1 answers are merged, only a voting quorum or a loss of state beyond the fault bound yields such a link.
+// RecordUnlockedLink follows the fetch of a delivered link that this member had not locked.
+// Once q-1 answers are merged, only a voting quorum or a loss of state beyond the fault bound yields such a link.
 func (r *Rejoin) RecordUnlockedLink() {
 	r.guard.fetchingUntil = r.member.Now.Counter + r.member.Timing.AnswerWindow
 }

@@ -21,7 +21,8 @@ func (r *testedRelay) runBlock(delays ...time.Duration) *wire.Block {
 	block, sentAt := roletest.RequireSent[*wire.Block](r.Fixture, 1)[0].Message, r.GetTime()
 	r.runFor(max(time.Duration(block.Round-sentAt), slices.Sorted(slices.Values(delays))[1]) + r.Limits.StampWindow)
 	for index, delay := range delays {
-		r.HandleVote(&wire.Vote{BlockDigest: block.Digest, Vote: evidence.Vote{Voter: index + 1, Interval: evidence.Interval{Latest: sentAt.Add(delay)}}})
+		vote := evidence.Vote{Voter: index + 1, Interval: evidence.Interval{Latest: sentAt.Add(delay)}}
+		r.HandleVote(&wire.Vote{BlockDigest: block.Digest, Vote: vote})
 	}
 	r.Run()
 	r.verifyCertificate()
@@ -123,7 +124,8 @@ func TestTimelyVoteThatRejectsAnotherItemIsSelected(t *testing.T) {
 	r.voteAt(block.Proposed[0].Stamp.Latest+1, block, 2)
 	r.vote(block, 3, 1)
 	certificate := r.takeUnverified(1)[0]
-	roletest.RequireElements(t, "verdicts", []bool{r.EchoesIndex(certificate, 0, block.Proposed[0]), r.CertifiesIndex(certificate, 1)}, true, true)
+	roletest.RequireElements(t, "verdicts",
+		[]bool{r.EchoesIndex(certificate, 0, block.Proposed[0]), r.CertifiesIndex(certificate, 1)}, true, true)
 }
 
 func TestMissedStampDelaysNoConfirmationAndCostsTheSenderNothing(t *testing.T) {
@@ -146,7 +148,8 @@ func TestEntryThatCanGetNoValidStampIsDiscarded(t *testing.T) {
 	late := r.BuildBatch(r.roots[roletest.Sender], 1)
 	late.NotAfter = r.GetTime()
 	r.SignEntry(late, r.NodeKeys[roletest.Sender])
-	r.submit(late, r.SignBatch(roletest.Other, r.roots[roletest.Other].GetHead(), r.GetTime().Add(-r.Limits.MaxStampWidth), evidence.Content{}))
+	accepted := r.GetTime().Add(-r.Limits.MaxStampWidth)
+	r.submit(late, r.SignBatch(roletest.Other, r.roots[roletest.Other].GetHead(), accepted, evidence.Content{}))
 	r.requireNoBlock(time.Second)
 	roletest.RequireSent[*wire.LinkRequest](r.Fixture, 0)
 	roletest.RequireEqual(t, "item count", r.queue.itemCount, 0)

@@ -37,7 +37,8 @@ func TestNewRelayRepeatsTheConfirmationsOfItsPredecessorsLastBlocks(t *testing.T
 	for _, isRecent := range []bool{true, false} {
 		r := newSuccessor(t, 4)
 		confirmation := wire.Confirmation{Sender: roletest.Other, Ready: r.roots[roletest.Other].Ready.Digest}
-		r.ObserveBlock(wire.NewBlock(r.Roster, roletest.Other, r.GetTime(), wire.Items{Confirmations: []wire.Confirmation{confirmation}}), true)
+		items := wire.Items{Confirmations: []wire.Confirmation{confirmation}}
+		r.ObserveBlock(wire.NewBlock(r.Roster, roletest.Other, r.GetTime(), items), true)
 		r.ObserveBlock(wire.NewBlock(r.Roster, roletest.Other, r.GetTime(), wire.Items{Proposed: r.buildLinks(roletest.Sender, 1)}), true)
 		if !isRecent {
 			r.AdvanceTime(r.Limits.BlockLifetime)

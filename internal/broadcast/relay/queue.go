@@ -17,7 +17,7 @@ const (
 	// and byteTime for each byte. Otherwise a faulty sender could fill every block with what is never delivered.
 	repeatTime, linkTime, byteTime = 30 * time.Millisecond, time.Second, 8 * time.Microsecond
 	repeatBurst                    = 6 * time.Second
-	// maxLinkBytes bounds the links that are attached for one sender.
+	// maxLinkBytes bounds the links that are attached for one sender, besides the payload of the last.
 	maxLinkBytes = 128 << 10
 	// entrySize and confirmationSize approximate what an item adds to a block and its certificate, besides a payload.
 	entrySize, confirmationSize = 256, 64
@@ -109,7 +109,8 @@ func compareEntries(left, right evidence.Entry) int {
 		}
 		return 0
 	}
-	return cmp.Or(cmp.Compare(left.GetHeader().Incarnation, right.GetHeader().Incarnation), cmp.Compare(getSequence(left), getSequence(right)))
+	return cmp.Or(cmp.Compare(left.GetHeader().Incarnation, right.GetHeader().Incarnation),
+		cmp.Compare(getSequence(left), getSequence(right)))
 }
 
 func (q *queue) removeFirstEntry(sender int) {
@@ -129,6 +130,10 @@ func (q *queue) addStep(sender int) {
 // tryAddLinks attaches the start of links to sender's next item, and reports whether sender's rate allowed that.
 func (q *queue) tryAddLinks(sender int, links []evidence.Delivery) bool {
 	links = chain.SelectPrefix(links, maxLinkBytes)
+	if chain.SumPayloadSizes(chain.UnwrapLinks(links)) > maxLinkBytes+evidence.MaxPayloadSize {
+		// A faulty sender can submit a whole window under one certificate. The voters fetch it.
+		links = nil
+	}
 	if !q.tryChargeRepeat(sender, linkTime, chain.SumPayloadSizes(chain.UnwrapLinks(links))) {
 		return false
 	}

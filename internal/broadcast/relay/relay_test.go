@@ -65,12 +65,13 @@ func startRelay(t *testing.T, memberCount int) *testedRelay {
 
 // runFor calls Run now, and at each deadline within duration.
 func (r *testedRelay) runFor(duration time.Duration) {
-	for end := r.Member.Now.Counter + duration; ; r.AdvanceTime(max(1, min(end, r.GetDeadline(), r.voter.GetDeadline())-r.Member.Now.Counter)) {
+	for end := r.Member.Now.Counter + duration; ; {
 		r.Run()
 		r.SyncWrite()
 		if r.voter.Run(); r.Member.Now.Counter >= end {
 			return
 		}
+		r.AdvanceTime(max(1, min(end, r.GetDeadline(), r.voter.GetDeadline())-r.Member.Now.Counter))
 	}
 }
 
@@ -329,9 +330,26 @@ func TestLinksBeyondTheLimitWaitForTheNextBlock(t *testing.T) {
 	roletest.RequireEqual(t, "confirmation count", entryCount, memberCount-1)
 }
 
+func TestWindowUnderOneCertificateIsNotAttached(t *testing.T) {
+	r := startRelay(t, 4)
+	links := r.BuildBatchLinks(r.roots[roletest.Sender], 6, evidence.MaxBodySize)
+	r.HandleSubmit(roletest.Sender, &wire.Submit{Locks: r.CertifyChain(links...)})
+	block := r.takeBlock()
+	roletest.RequireBetween(t, "block size", len(wire.Append(nil, block)), 0, 1<<20)
+	roletest.RequireElements(t, "confirmed links", listConfirmed(block), chain.GetTip(links).Digest)
+}
+
 func TestBulkSendersTakeTurnsAndSmallEntriesGoFirst(t *testing.T) {
+	checkBulkTurns(t, local.Never, 1)
+	// Where blocks overlap, a sender whose link is in flight misses a turn.
+	checkBulkTurns(t, 0, maxFullBlockCount)
+}
+
+func checkBulkTurns(t *testing.T, congestedUntil time.Duration, maxLead int) {
+	t.Helper()
 	const bulkSenderCount, batchCount = 3, 4
 	r := startRelay(t, 5)
+	r.pacer.congestedUntil = congestedUntil
 	for sender := range bulkSenderCount {
 		r.submit(r.buildBatches(sender+1, batchCount, evidence.MaxBodySize)...)
 	}
@@ -344,7 +362,8 @@ func TestBulkSendersTakeTurnsAndSmallEntriesGoFirst(t *testing.T) {
 			counts[link.Ready.Sender-1]++
 		}
 		roletest.RequireEqual(t, "small batch count", counts[bulkSenderCount], 1)
-		roletest.RequireBetween(t, "lead of a bulk sender", slices.Max(counts[:bulkSenderCount])-slices.Min(counts[:bulkSenderCount]), 0, 1)
+		roletest.RequireBetween(t, "lead of a bulk sender",
+			slices.Max(counts[:bulkSenderCount])-slices.Min(counts[:bulkSenderCount]), 0, maxLead)
 	}
 	roletest.RequireElements(t, "batch counts", counts, batchCount, batchCount, batchCount, 1)
 }

@@ -37,7 +37,8 @@ func TestFailedItemsAreRetriedWithTheirLocksAndAnotherEchoAtABoundedRate(t *test
 	roletest.RequireLinks(t, "locks of the retry", blocks[1].Locks, links[0])
 	roletest.RequireElements(t, "entries of the retry", listEntries(blocks[1]), links[1].Subject)
 	roletest.RequireElements(t, "confirmations of the retry", listConfirmed(blocks[1]), links[0].Ready.Digest)
-	roletest.RequireElements(t, "repetitions", blocks[1].Repetitions, wire.Repetition{Sender: roletest.Sender, Ready: links[0].Ready.Digest})
+	roletest.RequireElements(t, "repetitions", blocks[1].Repetitions,
+		wire.Repetition{Sender: roletest.Sender, Ready: links[0].Ready.Digest})
 }
 
 func TestOnlyFailedItemsThatAreStillOutstandingAreRetried(t *testing.T) {
@@ -107,7 +108,8 @@ func TestOverdueLinkIsConfirmedDespiteAHeadThatVotersLack(t *testing.T) {
 			r.runFor(0)
 			for _, sent := range roletest.TakeSent[*wire.Block](r.Fixture) {
 				isHidden := func(index int) bool {
-					return slices.Contains([]evidence.Digest{hidden, r.ComputeConfirmationDigest(hidden)}, sent.Message.Header.Entries[index])
+					digest := sent.Message.Header.Entries[index]
+					return digest == hidden || digest == r.ComputeConfirmationDigest(hidden)
 				}
 				hasHiddenItem = hasHiddenItem || isHidden(0)
 				r.rejectItems(sent.Message, isHidden)

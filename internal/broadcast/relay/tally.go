@@ -101,7 +101,8 @@ func (t *tally) addVote(vote evidence.Vote) {
 	}
 }
 
-// countItems returns how many uncertified items have a quorum, and how many may still get one. lateCount of the latter lack only timely votes.
+// countItems returns how many uncertified items have a quorum, and how many may still get one.
+// lateCount of the latter lack only timely votes.
 func (t *tally) countItems() (certifiableCount, undecidedCount, lateCount int) {
 	quorumSize, missingCount := t.member.Roster.GetQuorumSize(), len(t.hasVoted)-len(t.votes)
 	for _, item := range t.items {

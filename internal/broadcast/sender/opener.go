@@ -79,12 +79,14 @@ func (o *opener) tryBuildOpening() *evidence.Opening {
 	o.reportDeadline = cmp.Or(o.reportDeadline, now+reportLifetimeCount*o.member.Roster.Limits.BlockLifetime)
 	o.awaitsReports = o.awaitsReports && now < o.reportDeadline
 	head := o.chains.GetHead(self)
-	if now < o.openedAt+2*chain.OpeningInterval || len(o.chains.GetCertified(self)) > 0 || head.Incarnation == evidence.MaxSequence || o.isFenced() {
+	hasLocks := len(o.chains.GetCertified(self)) > 0
+	if now < o.openedAt+2*chain.OpeningInterval || hasLocks || head.Incarnation == evidence.MaxSequence || o.isFenced() {
 		return nil
 	}
 	o.isRequired, o.openedAt = false, now
 	o.openingCount++
 	nonce := o.member.GenerateNonce()
 	binary.BigEndian.PutUint64(nonce[:], o.member.ProcessID)
-	return &evidence.Opening{Header: evidence.Header{Sender: self, Incarnation: head.Incarnation + 1}, Nonce: nonce, Predecessor: head.Position}
+	header := evidence.Header{Sender: self, Incarnation: head.Incarnation + 1}
+	return &evidence.Opening{Header: header, Nonce: nonce, Predecessor: head.Position}
 }

@@ -111,7 +111,7 @@ func (s *Sender) GetCounts() (retryCount, openingCount uint64) {
 // IsFenced reports whether this process signs no opening entry, because a live process with the same key may own the stream.
 func (s *Sender) IsFenced() bool { return s.opener.isFenced() }
 
-// GetTakeoverCount returns how many opening entries of other processes with this member's key were certified since the start.
+// GetTakeoverCount returns how many opening entries of other processes with this member's key were delivered since the start.
 func (s *Sender) GetTakeoverCount() uint64 { return s.opener.takeoverCount }
 
 // SetDuplicateKeyReportCount records how many peers see two live processes with this member's key.

@@ -9,12 +9,12 @@ import (
 )
 
 // A held link is confirmed, and waits for earlier links of other senders. The voting rules treat it as delivered,
-// and the disk has it as certified.
+// and the disk has it as a lock.
 
 // GetHeldLinks returns the queue of the held links.
 func (s *State) GetHeldLinks() *linkorder.Queue { return s.held }
 
-// StoredChains is the view of a State in which the held links are only certified.
+// StoredChains is the view of a State in which the held links are only locked.
 type StoredChains struct{ *State }
 
 // GetDeliveredHeight returns the height below sender's held links.

@@ -33,7 +33,9 @@ type Ledger struct {
 
 // NewLedger returns a Ledger without locks.
 func NewLedger(state *State, listener Listener) *Ledger {
-	return &Ledger{state: state, listener: listener, locked: map[evidence.Digest]*evidence.Link{}, longRuns: longRuns{refusedPeers: map[int]bool{}}}
+	return &Ledger{
+		state: state, listener: listener, locked: map[evidence.Digest]*evidence.Link{}, longRuns: longRuns{refusedPeers: map[int]bool{}},
+	}
 }
 
 // RestoreLocks precedes all other calls. It takes the chains that the disk has above the delivered heads, and holds their confirmed links.
@@ -196,7 +198,8 @@ func (l *Ledger) admitsLocks(stream *stream, sharedCount int, added []*evidence.
 	return chain.FitsWindow(l.state.member.Roster, l.chain)
 }
 
-// replaceLocks puts added, unless it is empty, in place of the locks after the first sharedCount. It returns the number of locks up to there.
+// replaceLocks puts added, unless it is empty, in place of the locks after the first sharedCount.
+// It returns the number of locks up to there.
 func (l *Ledger) replaceLocks(stream *stream, sharedCount int, added []*evidence.Link) (count int) {
 	if len(added) > 0 {
 		l.removeLocks(stream, sharedCount, len(stream.locks))
@@ -254,7 +257,8 @@ func (l *Ledger) deliverChain(links []*evidence.Link, certificate *evidence.Cert
 
 // deliverLocks delivers the first count locks of stream, of which the last has certificate.
 func (l *Ledger) deliverLocks(stream *stream, count int, certificate *evidence.Certificate) {
-	// An echo certificate is no evidence. Ready certificates bound the size of a proof, and of the shortest reply to a fetch, to one window.
+	// An echo certificate is no evidence. Those of a three-phase epoch bound
+	// the size of a proof, and of the shortest reply to a fetch, to one window.
 	roster := l.state.member.Roster
 	keepsCertificates := !roster.IsTwoPhase() && !chain.FitsWindow(roster, stream.appendLinks(nil, count))
 	for index, link := range stream.locks[:count] {

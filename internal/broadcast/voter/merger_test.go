@@ -81,7 +81,8 @@ func TestChainOfAnyPeerSettlesItsSummaryAndSurvivesARestart(t *testing.T) {
 			paths = append(paths, append(slices.Clone(path), node.buildLink(path[len(path)-1])))
 		}
 		for _, offset := range random.Perm(12) {
-			[]*testedNode{node, peer}[random.IntN(2)].lockAt(node.GetTime()+evidence.Time(offset), paths[1+random.IntN(len(paths)-1)][1:]...)
+			holder := []*testedNode{node, peer}[random.IntN(2)]
+			holder.lockAt(node.GetTime()+evidence.Time(offset), paths[1+random.IntN(len(paths)-1)][1:]...)
 		}
 		locks := peer.state.GetCertified(roletest.Sender)
 		node.absorb(locks...)

@@ -52,7 +52,9 @@ func (b *recentBlocks) iterateRecords(yield func(*blockRecord) bool) {
 }
 
 // findOrAddRecord returns the record of the block with digest, and its list.
-func (b *recentBlocks) findOrAddRecord(digest evidence.Digest, header *evidence.BlockHeader, isOfGroupRelay bool) (*blockRecord, *recordList) {
+func (b *recentBlocks) findOrAddRecord(
+	digest evidence.Digest, header *evidence.BlockHeader, isOfGroupRelay bool,
+) (*blockRecord, *recordList) {
 	for _, list := range [...]*recordList{&b.ofGroupRelays, &b.ofOthers} {
 		for _, record := range slices.Backward(list.records) {
 			if record.digest == digest {

@@ -155,7 +155,8 @@ func TestVoterEchoesAFreshLink(t *testing.T) {
 		},
 		"not after a parent that it has rejected": func(n *testedNode, root *evidence.Link) {
 			n.lock(n.buildLink(root))
-			roletest.RequireEqual(n.T, "echo count", n.countEchoes(roletest.Relay, n.restampChain(root, n.BuildBatchLinks(root, 2, 1)...)...), 0)
+			links := n.restampChain(root, n.BuildBatchLinks(root, 2, 1)...)
+			roletest.RequireEqual(n.T, "echo count", n.countEchoes(roletest.Relay, links...), 0)
 		},
 		"not against a lock, also after a restart": func(n *testedNode, root *evidence.Link) {
 			locked := n.lock(n.buildLink(root))
