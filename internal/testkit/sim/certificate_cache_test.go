@@ -50,12 +50,12 @@ func (n *certificateNode) buildFullLock(link *evidence.Link) evidence.Delivery {
 	return evidence.Delivery{Link: link, Certificate: n.buildFullCertificate(link.Ready.Sender, link.Ready.Time, link.Ready.Digest)}
 }
 
-// floodCertificates sends rival locks of sender, and 5 further certificates for each in a round of its own.
-func (n *certificateNode) floodCertificates(sender int) {
+// floodCertificates sends rival locks of sender, and for each furtherCount certificates of blocks that it never sends.
+func (n *certificateNode) floodCertificates(sender, furtherCount int) {
 	for incarnation := range uint64(floodLength / 2) {
 		link := n.signLink(nil, n.SignOpening(sender, 1+incarnation, evidence.Head{}))
 		n.receive(sender, &wire.Supply{Locks: []evidence.Delivery{n.buildFullLock(link)}})
-		for range 5 {
+		for range furtherCount {
 			n.receive(sender, &wire.Certificate{Certificate: n.buildFullCertificate(sender, n.startRound(), link.Ready.Digest)})
 		}
 	}
@@ -92,7 +92,7 @@ func TestCachedCertificatesShareOneLimit(t *testing.T) {
 	node := newCertificateNode(t, 61)
 	node.startEngine()
 	for _, sender := range slices.Concat(node.ranking[:4], node.ranking[len(node.ranking)-1:]) {
-		node.floodCertificates(sender)
+		node.floodCertificates(sender, 5)
 	}
 	node.requireRetainedBytes(32 << 20)
 }
@@ -100,8 +100,8 @@ func TestCachedCertificatesShareOneLimit(t *testing.T) {
 func TestExcludedLinksReleaseTheirCertificates(t *testing.T) {
 	node := newCertificateNode(t, 61)
 	node.startEngine()
-	node.floodCertificates(senderMember)
-	node.floodCertificates(senderMember)
+	node.floodCertificates(senderMember, 0)
+	node.floodCertificates(senderMember, 0)
 	node.deliver(node.signOpeningLink(floodLength, nil))
 	node.requireRetainedBytes(0)
 }
@@ -115,7 +115,7 @@ func TestFloodEvictsNoBlockOfTheRelay(t *testing.T) {
 	// Neither a copy of the link in another block nor the flood lowers the priority of the block.
 	node.sendBlock(senderMember, buildProposal(link))
 	for _, sender := range node.ranking[1:4] {
-		node.floodCertificates(sender)
+		node.floodCertificates(sender, 5)
 	}
 	node.receive(relayMember, node.certifyBlock(block))
 	node.requireHead(link)
@@ -124,7 +124,7 @@ func TestFloodEvictsNoBlockOfTheRelay(t *testing.T) {
 func TestLongestChainIsAssembledInAFullCache(t *testing.T) {
 	node := newCertificateNode(t, 1000)
 	nonce := node.restart()
-	node.floodCertificates(node.ranking[1])
+	node.floodCertificates(node.ranking[1], 5)
 	chain, tip := node.signLongestChain(senderMember)
 	node.answer(otherMember, nonce, summarizeTips(tip))
 	node.receive(otherMember,
@@ -144,8 +144,10 @@ func TestChainOfTheLargestCertificatesFitsTheSizeBoundAndIsDelivered(t *testing.
 		vote.Reject(evidence.MaxBlockEntryCount - 1)
 		node.rejected = vote.Rejected
 		chain, tip := node.signLongestChain(senderMember)
-		chain[len(chain)-1].Certificate = node.buildFullConfirmation(tip)
-		encoded := wire.Append(nil, &wire.Supply{Purpose: wire.PurposeCatchUp, Locks: chain})
+		for index := range chain {
+			chain[index].Certificate = node.buildFullConfirmation(chain[index].Link)
+		}
+		encoded := wire.Append(nil, &wire.Supply{Purpose: wire.PurposeCatchUp, Deliveries: chain})
 		// Half of the opening entries could be batches, with a window of payloads.
 		batchSize := len(evidence.AppendEntry(nil, node.signBatch(tip).StripPayload()))
 		extraSize := max(0, batchSize-len(evidence.AppendEntry(nil, tip.Subject)))

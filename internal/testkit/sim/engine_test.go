@@ -225,7 +225,8 @@ func getHead(link *evidence.Link) evidence.Head {
 // buildLocks returns each of links with an echo certificate of its own round.
 func (n *testedNode) buildLocks(links ...*evidence.Link) (locks []evidence.Delivery) {
 	for _, link := range links {
-		locks = append(locks, evidence.Delivery{Link: link, Certificate: n.Certify(link.Ready.Time, link.Ready)})
+		block := wire.NewBlock(n.Roster, otherMember, link.Ready.Time, buildProposal(link))
+locks = append(locks, evidence.Delivery{Link: link, Certificate: n.certifyBlock(block).Certificate})
 	}
 	return locks
 }
@@ -263,6 +264,7 @@ func (n *testedNode) certifyBlock(block *wire.Block) *wire.Certificate {
 func (n *testedNode) requireVerdict(item wire.Items, expected bool) *wire.Block {
 	n.t.Helper()
 	block := n.sendBlock(senderMember, item)
+n.advanceTime(n.Limits.StampWindow)
 	if isAccepted := takeMessage[*wire.Vote](n).Vote.Accepts(0); isAccepted != expected {
 		n.t.Fatalf("acceptance of %s is %t, expected %t", describeBlock(block), isAccepted, expected)
 	}

@@ -65,8 +65,9 @@ func TestCertificatesThatWaitForASyncCountOnce(t *testing.T) {
 	block.Locks = chain
 	requireOneCopy(block)
 	chain[len(chain)-1].Certificate = node.buildFullConfirmation(tip)
-	requireOneCopy(&wire.Supply{Locks: chain})
+	requireOneCopy(&wire.Supply{Deliveries: chain[len(chain)-1:]})
 	node.rejoinEmptyGroup()
+chain, _ = node.signLongestChain(otherMember)
 	requireOneCopy(&wire.Supply{Locks: chain})
 }
 
