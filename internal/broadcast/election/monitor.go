@@ -71,9 +71,14 @@ func newMonitor(member *local.Member) monitor {
 	return monitor{member: member, cycle: wait{startedAt: local.Never}, step: wait{startedAt: local.Never}}
 }
 
-// getFloor returns the part of a cycle for which no relay is to blame.
+// getFloor returns the part of a cycle for which no relay is to blame. A vote waits until
+// the earliest bound of trusted time has passed a stamp that covers the latest bounds, which takes about one width.
 func (m *monitor) getFloor() time.Duration {
-	return max(2*m.member.Now.RoundTrip+m.localTime+m.member.SpreadTime, m.member.Timing.MinCycleTime)
+	floor := 2*m.member.Now.RoundTrip + m.localTime + m.member.SpreadTime
+	if m.member.Now.HasTime {
+		floor += min(m.member.Now.Time.GetWidth(), m.member.Roster.Limits.BlockLifetime)
+	}
+	return max(floor, m.member.Timing.MinCycleTime)
 }
 
 // getAllowance returns the time that a cycle may take.

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/hillcrest-clearing/quorate/evidence"
-	"github.com/hillcrest-clearing/quorate/internal/broadcast/chain"
 	"github.com/hillcrest-clearing/quorate/internal/broadcast/local"
 	"github.com/hillcrest-clearing/quorate/internal/wire"
 )
@@ -14,8 +13,10 @@ import (
 const (
 	// arrivalSampleCount is the number of recent blocks of one size class that predict the next.
 	arrivalSampleCount = 32
-	// sizeClassCount is the number of classes, each for twice the size of the previous one.
-	sizeClassCount = 6
+	// Each of sizeClassCount classes is for twice the size of the previous one, from firstClassSize.
+	sizeClassCount, firstClassSize = 10, 2 << 10
+	// fastByteTime is what one more byte adds to the arrival of a block on links of 1 Gbit/s.
+	fastByteTime = 64 * time.Nanosecond
 )
 
 // arrivalPredictor chooses the round of a block, so that its stamps end after f+1 voters hold it. If they end
@@ -24,12 +25,14 @@ type arrivalPredictor struct {
 	member *local.Member
 	// delays has, by size class, the recent times from the departure of a block to its arrival, oldest first.
 	delays [sizeClassCount][]time.Duration
-	// recent are the last two blocks. The votes beyond a quorum count too, and those of the newest are still arriving.
-	recent [2]blockArrivals
+	// hasSlowLinks is the state of the links in which delays were measured.
+	hasSlowLinks bool
+	// recent are the blocks whose votes are still arriving, oldest first. Those beyond a quorum count too.
+	recent []*blockArrivals
 	// lastRound is that of the last block.
 	lastRound evidence.Time
-	// missedDelay is the prediction that has just failed, or 0.
-	missedDelay time.Duration
+	// retryDelay is 0, or the least prediction for the next fresh links, since a stamp has just ended too early.
+	retryDelay time.Duration
 }
 
 type blockArrivals struct {
@@ -41,7 +44,7 @@ type blockArrivals struct {
 }
 
 func getSizeClass(size int64) int {
-	return min(bits.Len64(uint64(size/chain.BulkBatchSize)), sizeClassCount-1)
+	return min(bits.Len64(uint64(size/firstClassSize)), sizeClassCount-1)
 }
 
 // computeDelay omits the f latest arrivals. With all honest votes, the result covers f+1 of them, whatever the others state.
@@ -54,57 +57,80 @@ func (b *blockArrivals) computeDelay(roster *evidence.Roster) (delay time.Durati
 	return time.Duration(max(0, latests[len(latests)-1-roster.GetFaultBound()]-b.sentAt)), true
 }
 
-// predictDelay allows for all recent blocks but the slowest, and discounts stalls.
+// predictDelay allows for all recent blocks of a similar size but the slowest. It discounts a stall, unless the last two were slow.
 func (p *arrivalPredictor) predictDelay(size int64) time.Duration {
-	member, window := p.member, p.member.Roster.Limits.StampWindow
-	for sizeClass, factor := getSizeClass(size), time.Duration(1); sizeClass >= 0; sizeClass, factor = sizeClass-1, 2*factor {
-		if delays := slices.Sorted(slices.Values(p.delays[sizeClass])); len(delays) > 0 {
-			return factor*min(delays[max(len(delays)-2, len(delays)/2)], 2*delays[len(delays)/2]+window) + window/4
+	member, window, ownClass := p.member, p.member.Roster.Limits.StampWindow, getSizeClass(size)
+	byteTime := max(fastByteTime, member.SpreadTime/wire.ProbePaddingSize)
+	for sizeClass := ownClass; sizeClass >= 0; sizeClass-- {
+		samples := p.delays[sizeClass]
+		if len(samples) == 0 {
+			continue
 		}
+		sorted := slices.Sorted(slices.Values(samples))
+		delay := min(sorted[max(len(sorted)-2, (len(sorted)-1)/2)], 2*sorted[(len(sorted)-1)/2]+window)
+		if delay = max(delay, slices.Min(samples[max(0, len(samples)-2):])); sizeClass < ownClass {
+			delay += time.Duration(size-firstClassSize<<sizeClass/2) * byteTime
+		}
+		return delay + window/4
 	}
-	return max(member.CycleTime, member.Now.RoundTrip) + member.Now.Time.GetWidth() + window/4
+	return member.Now.RoundTrip + member.Now.Time.GetWidth() + time.Duration(size)*byteTime + window/4
 }
 
-// chooseRound returns the round of a block that leaves now with freshSize bytes of fresh links, or with none if that is 0.
-func (p *arrivalPredictor) chooseRound(freshSize int64) evidence.Time {
-	member, now := p.member, p.member.Now.Time
-	if freshSize == 0 {
-		return max(now.Earliest.Add(-member.Roster.Limits.StampWindow), p.lastRound+1)
-	}
-	delay := max(p.predictDelay(freshSize), member.SpreadTime*time.Duration(freshSize)/wire.ProbePaddingSize)
-	if p.missedDelay > 0 {
-		const maxGrowthFactor = 4
-		observed, _ := p.recent[1].computeDelay(member.Roster)
-		delay = max(delay, min(max(observed+observed/4, 2*p.missedDelay), maxGrowthFactor*p.missedDelay))
-	}
-	return max(p.lastRound+1, now.Earliest.Add(min(delay-member.Roster.Limits.StampWindow, member.Roster.ComputeVotingTime())))
+// getEarliestRound returns the round of a block that leaves now without fresh links.
+func (p *arrivalPredictor) getEarliestRound() evidence.Time {
+	return max(p.member.Now.Time.Earliest.Add(-p.member.Roster.Limits.StampWindow), p.lastRound+1)
 }
 
-// recordBlock follows the departure of block, which has size bytes.
+// chooseRound returns the round of a block of size that leaves now with fresh links.
+func (p *arrivalPredictor) chooseRound(size int64) evidence.Time {
+	member := p.member
+	if hasSlowLinks := member.SpreadTime > 0; hasSlowLinks != p.hasSlowLinks {
+		p.hasSlowLinks, p.delays, p.recent = hasSlowLinks, [sizeClassCount][]time.Duration{}, nil
+	}
+	delay := max(p.predictDelay(size), p.retryDelay)
+	p.retryDelay = 0
+	return max(p.getEarliestRound(), member.Now.Time.Earliest.Add(min(delay-member.Roster.Limits.StampWindow, member.Roster.ComputeVotingTime())))
+}
+
+// recordBlock follows the departure of block, which has size bytes. An earlier one with a quorum has had the time for its other votes.
 func (p *arrivalPredictor) recordBlock(block *wire.Block, size int64) {
-	roster, oldest := p.member.Roster, p.recent[0]
-	if delay, isKnown := oldest.computeDelay(roster); isKnown {
-		delays := p.delays[oldest.sizeClass]
-		p.delays[oldest.sizeClass] = append(slices.Delete(delays, 0, max(0, len(delays)+1-arrivalSampleCount)), delay)
+	roster := p.member.Roster
+	for len(p.recent) > 1 && (p.tryRecordSample(p.recent[0]) || len(p.recent) > maxDistantBlockCount) {
+		p.recent = slices.Delete(p.recent, 0, 1)
 	}
-	sentAt := p.member.Now.Time.Earliest
-	p.recent = [...]blockArrivals{p.recent[1], {
-		digest: block.Digest, sizeClass: getSizeClass(size), sentAt: sentAt, latests: make([]evidence.Time, roster.GetMemberCount()),
-	}}
-	if p.lastRound = block.Round; len(block.Proposed) > 0 {
-		p.missedDelay = 0
+	p.lastRound, p.recent = block.Round, append(p.recent, &blockArrivals{
+		digest: block.Digest, sizeClass: getSizeClass(size), sentAt: p.member.Now.Time.Earliest,
+		latests: make([]evidence.Time, roster.GetMemberCount()),
+	})
+}
+
+func (p *arrivalPredictor) tryRecordSample(arrivals *blockArrivals) bool {
+	delay, isKnown := arrivals.computeDelay(p.member.Roster)
+	if delays := &p.delays[arrivals.sizeClass]; isKnown {
+		*delays = append(slices.Delete(*delays, 0, max(0, len(*delays)+1-arrivalSampleCount)), delay)
 	}
+	return isKnown
 }
 
 func (p *arrivalPredictor) recordVote(vote *wire.Vote) {
-	for index := range p.recent {
-		if recent := &p.recent[index]; recent.digest == vote.BlockDigest && recent.latests != nil {
+	for _, recent := range p.recent {
+		if recent.digest == vote.BlockDigest {
 			recent.latests[vote.Vote.Voter] = max(1, vote.Vote.Interval.Latest)
 		}
 	}
 }
 
-// recordMiss follows a block whose stamps have ended too early.
+// recordMiss follows a block whose stamps have ended too early. The cause may be a stall, so
+// the prediction grows by a bounded factor, unless the links are slow or suspect.
 func (p *arrivalPredictor) recordMiss(missed *tally) {
-	p.missedDelay = max(missed.predictedDelay, time.Microsecond)
+	const maxGrowthFactor = 4
+	arrivals := blockArrivals{sentAt: missed.stampEnd.Add(-missed.predictedDelay), latests: make([]evidence.Time, len(missed.votes))}
+	for index, vote := range missed.votes {
+		arrivals.latests[index] = max(1, vote.Interval.Latest)
+	}
+	observed, _ := arrivals.computeDelay(p.member.Roster)
+	predicted := max(missed.predictedDelay, p.member.Roster.Limits.StampWindow/4)
+	if p.retryDelay = max(observed+observed/4, 2*predicted); p.member.GetLinks().ByteTime == 0 {
+		p.retryDelay = min(p.retryDelay, maxGrowthFactor*predicted)
+	}
 }

@@ -13,6 +13,7 @@ import (
 type blockBuilder struct {
 	draft
 	relay *Relay
+	// round is the earliest possible one until buildBlock.
 	round evidence.Time
 	// chains has, by sender, the locks and then the fresh links of the draft.
 	chains map[int][]*evidence.Link
@@ -24,14 +25,37 @@ type blockBuilder struct {
 
 func newBlockBuilder(relay *Relay) *blockBuilder {
 	builder := &blockBuilder{
-		relay: relay, round: relay.arrivals.chooseRound(min(relay.queue.bytes, relay.pacer.byteLimit+evidence.MaxPayloadSize) + entrySize),
+		relay: relay, round: relay.arrivals.getEarliestRound(),
 		chains: map[int][]*evidence.Link{}, isWaiting: map[int]bool{}, hasLinkRequest: map[int]bool{},
 	}
 	builder.draft = draft{remainingBytes: relay.pacer.byteLimit, linkEntry: builder.tryLinkEntry, addStep: builder.addLockItems}
+	builder.maxEntryCounts = computeMaxEntryCounts(relay.member)
 	for sender, isFresh := range relay.iterateOpenItems {
 		builder.isWaiting[sender] = builder.isWaiting[sender] || isFresh
 	}
 	return builder
+}
+
+// buildBlock returns the block of the draft, or nil if that is empty. The round depends on the size, so it
+// stamps the fresh links again, and omits those that are then past their deadline or too wide, with their descendants.
+func (b *blockBuilder) buildBlock() *wire.Block {
+	member, drafted := b.relay.member, b.Proposed
+	if len(drafted) > 0 {
+		b.round, b.Proposed = b.relay.arrivals.chooseRound(estimateBlockSize(&wire.Block{Items: b.Items, Locks: b.locks})), nil
+	}
+	var head evidence.Head
+	for index, draftedLink := range drafted {
+		if sender := draftedLink.Ready.Sender; index == 0 || drafted[index-1].Ready.Sender != sender {
+			head = b.relay.ports.Chains.GetHead(sender)
+		}
+		if link, err := member.Roster.BuildLink(head, draftedLink.Subject, b.round); err == nil && link.Extends(head) {
+			head, b.Proposed = link.GetHead(), append(b.Proposed, link)
+		}
+	}
+	if b.CountItems() == 0 {
+		return nil
+	}
+	return wire.NewBlock(member.Roster, member.Self, b.round, b.Items)
 }
 
 // tryLinkEntry discards an entry that can get no link. It asks the sender for its locks, once for each block, if entry leaves a gap.

@@ -5,6 +5,7 @@ import (
 
 	"github.com/hillcrest-clearing/quorate/evidence"
 	"github.com/hillcrest-clearing/quorate/internal/broadcast/chain"
+	"github.com/hillcrest-clearing/quorate/internal/broadcast/local"
 	"github.com/hillcrest-clearing/quorate/internal/wire"
 )
 
@@ -20,8 +21,16 @@ const (
 	classCount
 )
 
-// maxEntryCounts bounds the entries of each class that one sender adds in one turn.
-var maxEntryCounts = [classCount]int{stepClass: 1, smallClass: 4, bulkClass: 1}
+// computeMaxEntryCounts bounds the entries of each class that one sender adds in one turn. A link waits
+// for its parent's certificate, so where blocks overlap, a sender gets one turn for all those in flight.
+func computeMaxEntryCounts(member *local.Member) [classCount]int {
+	counts := [classCount]int{stepClass: 1, smallClass: 4, bulkClass: 1}
+	if member.IsDistant() && member.SpreadTime == 0 {
+		counts[smallClass] *= maxDistantBlockCount
+		counts[bulkClass] *= maxDistantBlockCount
+	}
+	return counts
+}
 
 func classifyEntry(entry evidence.Entry) class {
 	switch size := chain.GetPayloadSize(entry); {
@@ -62,6 +71,7 @@ type draft struct {
 	certificates certificateSet
 	// remainingBytes is the unused part of the limit. The last item of each class may make it negative.
 	remainingBytes int64
+	maxEntryCounts [classCount]int
 	// isDeferred is true if a debt has kept the draft empty.
 	isDeferred bool
 	// linkEntry adds the link of an entry if it can. It returns false if the entry must wait for a later block.
@@ -134,7 +144,7 @@ func (d *draft) takeTurn(source *queue, sender int, taken class) {
 
 func (d *draft) takeEntries(source *queue, sender int, taken class) (hasLinked bool) {
 	queued, countBefore := &source.senders[sender], len(d.Proposed)
-	for len(queued.entries) > 0 && len(d.Proposed)-countBefore < maxEntryCounts[taken] && !d.isFull() {
+	for len(queued.entries) > 0 && len(d.Proposed)-countBefore < d.maxEntryCounts[taken] && !d.isFull() {
 		entry, previousCount := queued.entries[0], len(d.Proposed)
 		if classifyEntry(entry) != taken || !d.linkEntry(entry) {
 			break

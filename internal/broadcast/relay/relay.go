@@ -234,7 +234,7 @@ func (r *Relay) sendUnsent() {
 }
 
 func (r *Relay) computeBlockTime() time.Duration {
-	if r.queue.itemCount == 0 || r.isRetiring || !r.ports.Voter.CanVote(r.arrivals.chooseRound(0)) {
+	if r.queue.itemCount == 0 || r.isRetiring || !r.ports.Voter.CanVote(r.arrivals.getEarliestRound()) {
 		return local.Never
 	}
 	return max(r.idleUntil, r.pacer.computeBlockTime(r.listInFlight(), r.queue.bytes, r.isGroupRelay))
@@ -286,7 +286,9 @@ func (r *Relay) findTally(blockDigest evidence.Digest) *tally {
 // sendBlock sends a block of queued items, unless all of them are obsolete or must wait.
 func (r *Relay) sendBlock() *wire.Block {
 	member, builder := r.member, newBlockBuilder(r)
-	if builder.fill(&r.queue); builder.CountItems() == 0 {
+	builder.fill(&r.queue)
+	block := builder.buildBlock()
+	if block == nil {
 		if builder.isDeferred {
 			r.pacer.waitForSubmissions()
 		} else {
@@ -294,11 +296,6 @@ func (r *Relay) sendBlock() *wire.Block {
 		}
 		return nil
 	}
-	round := builder.round
-	if len(builder.Proposed) == 0 {
-		round = r.arrivals.chooseRound(0)
-	}
-	block := wire.NewBlock(member.Roster, member.Self, round, builder.Items)
 	block.Locks, block.Previous, r.unsent = builder.locks, r.unsent, nil
 	member.Send(local.AllPeers, block)
 	r.BlockCount++
