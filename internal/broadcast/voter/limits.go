@@ -23,6 +23,8 @@ const (
 
 type senderLimits struct {
 	byteRate, openingRate, restampRate, rivalRate ratelimit.Bucket
+	// restampRate is charged for the links up to restampedHeight.
+	restampedHeight uint64
 	// Until claimedUntil, the group's relay is not privileged while claimedHeight, which the sender has proposed itself, is undelivered.
 	claimedHeight uint64
 	claimedUntil  time.Duration
@@ -50,10 +52,15 @@ func (v *Voter) admitsProposer(block *wire.Block, stream *stream, height uint64)
 	return v.isPrivileged(block.Header.Relay, stream)
 }
 
-func (v *Voter) admitsRestamp(block *wire.Block, stream *stream) bool {
-	member := v.state.member
+func (v *Voter) admitsRestamp(block *wire.Block, stream *stream, height uint64) bool {
+	member, limits := v.state.member, &v.limits[stream.sender]
+	// A delivery excludes the hidden certificates of its height.
+	if limits.restampedHeight <= stream.delivered.Height {
+		limits.restampRate = ratelimit.Bucket{}
+	}
+	limits.restampedHeight = max(limits.restampedHeight, height)
 	return block.Header.Relay == stream.sender ||
-		v.limits[stream.sender].restampRate.TryCharge(member.Now.Counter, member.RelayTimeout, restampBurst*member.RelayTimeout)
+		limits.restampRate.TryCharge(member.Now.Counter, member.RelayTimeout, restampBurst*member.RelayTimeout)
 }
 
 // CanPropose reports whether this member would echo its own fresh link of sender.

@@ -178,7 +178,7 @@ func (v *Voter) tryEchoProposed(pending *pendingVote, run []*evidence.Link) bool
 	links := v.listChain(stream, lockCount, run...)
 	isRestamp := len(run) == 1 && stream.echoes.hasRival(lockCount, link.Ready.Digest)
 	isEchoed := chain.FitsWindow(v.state.member.Roster, links) && v.canEcho(stream, links, block.Round) &&
-		v.admitsEntry(stream, link.Subject, pending.vote.Interval) && (!isRestamp || v.admitsRestamp(block, stream))
+		v.admitsEntry(stream, link.Subject, pending.vote.Interval) && (!isRestamp || v.admitsRestamp(block, stream, link.Ready.Height))
 	if isEchoed {
 		stream.echoes.recordEcho(links, block.Round)
 	}
