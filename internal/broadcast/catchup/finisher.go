@@ -17,7 +17,8 @@ const (
 )
 
 // Finisher completes the broadcasts that stopped halfway. It has locks confirmed whatever their sender and the relay do, since some
-// member may have delivered one and lost its disk. The holders of a link wait for random times, and the first one usually settles it for all.
+// member may have delivered one and lost its disk. The holders of a link wait for
+// random times, and the first one usually settles it for all.
 type Finisher struct {
 	member *local.Member
 	chains Chains

@@ -87,21 +87,26 @@ func (p *arrivalPredictor) chooseRound(size int64) evidence.Time {
 	if hasSlowLinks := member.SpreadTime > 0; hasSlowLinks != p.hasSlowLinks {
 		p.hasSlowLinks, p.delays, p.recent = hasSlowLinks, [sizeClassCount][]time.Duration{}, nil
 	}
-	delay := max(p.predictDelay(size), p.retryDelay)
+	p.recordSamples()
+	delay := max(p.predictDelay(size), p.retryDelay) - member.Roster.Limits.StampWindow
 	p.retryDelay = 0
-	return max(p.getEarliestRound(), member.Now.Time.Earliest.Add(min(delay-member.Roster.Limits.StampWindow, member.Roster.ComputeVotingTime())))
+	return max(p.getEarliestRound(), member.Now.Time.Earliest.Add(min(delay, member.Roster.ComputeVotingTime())))
 }
 
-// recordBlock follows the departure of block, which has size bytes. An earlier one with a quorum has had the time for its other votes.
+// recordBlock follows the departure of block, which has size bytes.
 func (p *arrivalPredictor) recordBlock(block *wire.Block, size int64) {
-	roster := p.member.Roster
+	p.recordSamples()
+	p.lastRound, p.recent = block.Round, append(p.recent, &blockArrivals{
+		digest: block.Digest, sizeClass: getSizeClass(size), sentAt: p.member.Now.Time.Earliest,
+		latests: make([]evidence.Time, p.member.Roster.GetMemberCount()),
+	})
+}
+
+// recordSamples leaves the newest block the time for the votes beyond its quorum.
+func (p *arrivalPredictor) recordSamples() {
 	for len(p.recent) > 1 && (p.tryRecordSample(p.recent[0]) || len(p.recent) > maxDistantBlockCount) {
 		p.recent = slices.Delete(p.recent, 0, 1)
 	}
-	p.lastRound, p.recent = block.Round, append(p.recent, &blockArrivals{
-		digest: block.Digest, sizeClass: getSizeClass(size), sentAt: p.member.Now.Time.Earliest,
-		latests: make([]evidence.Time, roster.GetMemberCount()),
-	})
 }
 
 func (p *arrivalPredictor) tryRecordSample(arrivals *blockArrivals) bool {

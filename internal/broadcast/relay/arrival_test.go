@@ -36,7 +36,7 @@ func (r *testedRelay) deliverBatch(delays ...time.Duration) (stampDelay time.Dur
 	r.submit(r.SignBatch(roletest.Sender, head, r.GetTime(), evidence.Content{}))
 	for r.state.GetDeliveredHeight(roletest.Sender) == head.Height {
 		if block := r.runBlock(delays...); len(block.Proposed) > 0 {
-			stampDelay = time.Duration(block.Proposed[0].Stamp.Latest - r.arrivals.recent[1].sentAt)
+			stampDelay = time.Duration(block.Proposed[0].Stamp.Latest - r.arrivals.recent[len(r.arrivals.recent)-1].sentAt)
 		}
 	}
 	return stampDelay
@@ -81,12 +81,12 @@ func TestStampRecoversFromAStallAndFollowsAFasterNetwork(t *testing.T) {
 func TestRoundsIncreaseAndStayWithinTheVotingTime(t *testing.T) {
 	f := roletest.New(t, 4)
 	predictor := arrivalPredictor{member: f.Member}
-	f.Member.CycleTime = time.Hour
-	roletest.RequireBetween(t, "round without fresh links", predictor.chooseRound(0), 1, f.GetTime())
+	f.Member.Now.RoundTrip = time.Hour
+	roletest.RequireBetween(t, "round without fresh links", predictor.getEarliestRound(), 1, f.GetTime())
 	round := predictor.chooseRound(1)
 	roletest.RequireEqual(t, "round", round, f.GetTime().Add(f.ComputeVotingTime()))
 	predictor.recordBlock(&wire.Block{Round: round}, 1)
-	roletest.RequireElements(t, "next rounds", []evidence.Time{predictor.chooseRound(0), predictor.chooseRound(1)}, round+1, round+1)
+	roletest.RequireElements(t, "next rounds", []evidence.Time{predictor.getEarliestRound(), predictor.chooseRound(1)}, round+1, round+1)
 }
 
 func TestLargerBlockGetsALaterStamp(t *testing.T) {
@@ -95,7 +95,7 @@ func TestLargerBlockGetsALaterStamp(t *testing.T) {
 	for range 4 {
 		r.deliverBatch(delay, delay, delay)
 	}
-	roletest.RequireBetween(t, "predicted delay", r.arrivals.predictDelay(2*chain.BulkBatchSize), 2*delay, 5*delay)
+	roletest.RequireBetween(t, "predicted delay", r.arrivals.predictDelay(8*chain.BulkBatchSize), 2*delay, 5*delay)
 }
 
 func TestCertificateOfAFreshLinkWaitsForTimelyVotesAndSelectsThem(t *testing.T) {

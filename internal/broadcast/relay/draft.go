@@ -44,9 +44,9 @@ func classifyEntry(entry evidence.Entry) class {
 
 // estimateBlockSize returns the size that block counts against the limit of a draft.
 func estimateBlockSize(block *wire.Block) int64 {
-	size := int64(len(block.Proposed)*entrySize+(block.CountItems()-len(block.Proposed))*confirmationSize) + chain.SumPayloadSizes(block.Proposed)
+	size := int64(len(block.Proposed)*entrySize+(block.CountItems()-len(block.Proposed))*confirmationSize)
 	var counted certificateSet
-	return size + counted.estimateAddedSize(block.Locks)
+	return size + chain.SumPayloadSizes(block.Proposed) + counted.estimateAddedSize(block.Locks)
 }
 
 // certificateSet has the certificates of a block's links. The links that one lost block has left behind share them.

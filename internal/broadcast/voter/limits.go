@@ -113,8 +113,11 @@ func isAcceptedAfter(batch *evidence.Batch, latest evidence.Time) (isAfter bool)
 // rivals stays within wire.MaxSupplyBytes, unless it has only one chain.
 func (v *Voter) appendRivals(rivals []evidence.Delivery, block *wire.Block, sender int) []evidence.Delivery {
 	member, stream, rate := v.state.member, v.state.streams[sender], &v.limits[sender].rivalRate
+	if block.Header.Relay == member.Self || !v.isPrivileged(block.Header.Relay, stream) || rate.GetDebt(member.Now.Counter) > 0 {
+		return rivals
+	}
 	index := findBlockingLock(stream, block)
-	if index < 0 || block.Header.Relay == member.Self || !v.isPrivileged(block.Header.Relay, stream) || rate.GetDebt(member.Now.Counter) > 0 {
+	if index < 0 {
 		return rivals
 	}
 	locks := stream.locks[:stream.countRankingLocks(index)]

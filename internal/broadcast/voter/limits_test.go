@@ -150,6 +150,9 @@ func TestRestampsOfTheRelayAreLimited(t *testing.T) {
 	node.voter.StartTerm()
 	roletest.RequireBetween(t, "restamp count of the next relay", countRestamps(roletest.Relay), restampBurst, restampBurst+1)
 	roletest.RequireEqual(t, "restamp count of the sender", countRestamps(roletest.Sender), 100)
+	root = node.deliver(link)
+	link = node.buildLink(root)
+	roletest.RequireBetween(t, "restamp count after a delivery", countRestamps(roletest.Relay), restampBurst, restampBurst+2)
 }
 
 func TestEchoesPauseAfterTheReplacementOfALock(t *testing.T) {

@@ -172,7 +172,8 @@ func (v *Voter) tryEchoProposed(pending *pendingVote, run []*evidence.Link) bool
 		return false
 	}
 	lockCount := stream.getIndex(run[0].Ready.Height)
-	if lockCount > len(stream.locks) || !run[0].Extends(stream.getHead(lockCount)) || stream.findRival(link.Ready.Height, link.Ready.Digest) >= 0 {
+	if lockCount > len(stream.locks) || !run[0].Extends(stream.getHead(lockCount)) ||
+		stream.findRival(link.Ready.Height, link.Ready.Digest) >= 0 {
 		return false
 	}
 	links := v.listChain(stream, lockCount, run...)

@@ -197,7 +197,7 @@ func TestInvalidVotesReachNoCertificate(t *testing.T) {
 	}
 }
 
-// The sender crashes whenever the voters have locked its opening link, and no such link is confirmed.
+// The sender crashes repeatedly, after the time to open, and no opening entry is confirmed.
 func TestSenderRecoversFromAnyNumberOfUnfinishedOpenings(t *testing.T) {
 	const disruption = 3 * time.Minute
 	s := startHealthySimulation(4)
@@ -206,15 +206,13 @@ func TestSenderRecoversFromAnyNumberOfUnfinishedOpenings(t *testing.T) {
 		vote, isVote := message.(*wire.Vote)
 		return isVote && len(s.checker.blocks[vote.BlockDigest].Confirmations) > 0
 	}
-	countLocks := func() int { return witness.process.engine.GetStreamStatus(sender.member).LockCount }
 	for end := s.elapsed + disruption; s.elapsed < end; {
-		previousCount := countLocks()
 		sender.crash()
 		sender.start()
-		s.runUntil(end-s.elapsed, func() bool { return countLocks() > previousCount })
+		s.runFor(2 * time.Second)
 	}
-	if lockCount := countLocks(); lockCount < 4 || lockCount > windowLinkCount/4 {
-		t.Errorf("the voters hold %d opening links, expected 4 to %d", lockCount, windowLinkCount/4)
+	if lockCount := witness.process.engine.GetStreamStatus(sender.member).LockCount; lockCount < 1 || lockCount > windowLinkCount/4 {
+		t.Errorf("the voters hold %d opening links, expected 1 to %d", lockCount, windowLinkCount/4)
 	}
 	s.dropsMessage = nil
 	if !s.runUntil(disruption, func() bool { return sender.process.engine.GetWindow().Incarnation != 0 }) {

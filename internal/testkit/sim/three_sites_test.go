@@ -29,9 +29,9 @@ func (g *largeGroup) measureLatencies(duration time.Duration) (latencies []time.
 }
 
 func TestLatencyBetweenThreeSitesIsNearItsFloor(t *testing.T) {
-	// A bulletin crosses between the sites ten times, and waits for four syncs.
+	// A bulletin crosses between the sites six times, and waits for two syncs. Its link first waits one cycle for that of its parent.
 	const siteDelay, maxSyncTime = 7500 * time.Microsecond, 3 * time.Millisecond
-	const floor = 10*siteDelay + 4*maxSyncTime
+	const floor = 8*siteDelay + 3*maxSyncTime
 	settings := settings{
 		roster: testroster.NewGroup(61).Roster, maxDelay: 500 * time.Microsecond, maxSyncTime: maxSyncTime, siteDelay: siteDelay,
 		maxSupplyLength: 1000, runsPeerLayer: true,
@@ -39,6 +39,8 @@ func TestLatencyBetweenThreeSitesIsNearItsFloor(t *testing.T) {
 	g := &largeGroup{simulation: newSimulation(settings, rand.New(rand.NewPCG(*firstSeed, 0)), nil), t: t}
 	g.senders, g.queuedCounts = g.hosts, make([]int, len(g.hosts))
 	g.startGroup()
+	// A member that has just started holds its deliveries back until it is current.
+	g.runUntil(time.Second, func() bool { return !slices.ContainsFunc(g.hosts, func(h *host) bool { return !h.isCurrent() }) })
 	latencies := g.measureLatencies(2 * time.Second)
 	p99 := latencies[len(latencies)*99/100]
 	t.Logf("p50 %s and p99 %s, with a floor of %s", latencies[len(latencies)/2], p99, floor)
