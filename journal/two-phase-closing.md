@@ -29,7 +29,11 @@ The ready locks of the first release are the lowest rank of the same rule. That 
 
 ## Measured
 
-RESULTS
+Real groups of 7 members of each earlier release were stopped under 28 publishers: by SIGKILL, by SIGTERM, during a closing, or with two members 4 s behind. Only a quorum upgraded at first.
+In 35 runs, and in 3 more with 1 or 16 members, every acknowledged bulletin was at every member, no sequence was skipped, and old and new proofs verified with the first roster.
+The quorum was ready 2.8 to 3.5 s after its start, 2 s of which is the wait of a rejoin, on one shared 32-core machine.
+
+The model of the locks has 219,336 states with five rounds.
 
 ## What remains
 
