@@ -24,3 +24,6 @@ A common limit needs certified links to be offloaded like locks, a change of the
   did not rejoin in 90 s, and four other simulator tests failed, among them `TestHiddenLinksOfAllFaultySendersAreDelivered`. All passed with the limit out of reach.
 
 So a node must accept these links, and only offloading can bound their memory. That needs ready certificates in the offload files, and a load before a delivery, a block, a push and a reply.
+
+**Two phases.** No link is confirmed implicitly, so a node refuses locks beyond one window of a sender (`TestLocksTakeAtMostOneWindowForEachSender`). The rule above and its remainder
+apply only to a three-phase epoch, from the upgrade until its closing.

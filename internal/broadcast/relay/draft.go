@@ -44,7 +44,7 @@ func classifyEntry(entry evidence.Entry) class {
 
 // estimateBlockSize returns the size that block counts against the limit of a draft.
 func estimateBlockSize(block *wire.Block) int64 {
-	size := int64(len(block.Proposed)*entrySize+(block.CountItems()-len(block.Proposed))*confirmationSize)
+	size := int64(len(block.Proposed)*entrySize + (block.CountItems()-len(block.Proposed))*confirmationSize)
 	var counted certificateSet
 	return size + chain.SumPayloadSizes(block.Proposed) + counted.estimateAddedSize(block.Locks)
 }

@@ -142,8 +142,9 @@ func TestLockedHeadHasTheLinksThatCanHaveBeenDeliveredByATime(t *testing.T) {
 	}
 	runClauses(t, clauses{
 		"whatever higher rounds and descendants follow": func(n *testedNode, root *evidence.Link) {
-			link := n.lock(n.buildLink(root))
-			child := n.lock(link, n.buildLink(link))
+			link := n.buildLink(root)
+			n.Member.Now.Time.Latest++
+			child := n.lock(link, n.buildLink(n.lock(link)))
 			requireLockedBy(n, 2, link.Ready.Time)
 			requireLockedBy(n, 3, child.Ready.Time)
 		},

@@ -260,8 +260,9 @@ func TestVoterConfirms(t *testing.T) {
 			link := n.lock(n.buildLink(root))
 			n.AdvanceTime(n.Limits.BlockLifetime - 2*n.Limits.StampWindow - 1)
 			n.requireConfirmation(link, link.Ready.Time, true)
-			n.AdvanceTime(1 - 2*n.Limits.StampWindow)
-			n.requireConfirmation(link, link.Ready.Time, false)
+			n.Member.Now.Time.Latest++
+			block := wire.NewBlock(n.Roster, roletest.Other, n.GetTime(), buildConfirmationItems(link, link.Ready.Time))
+			roletest.RequireEqual(n.T, "confirmation once the round may have expired", n.takeVote(block).Accepts(0), false)
 		},
 		"only above the round of a rival's echo": func(n *testedNode, root *evidence.Link) {
 			links := n.BuildBatchLinks(root, 2, 1)
