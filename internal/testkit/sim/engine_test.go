@@ -226,7 +226,7 @@ func getHead(link *evidence.Link) evidence.Head {
 func (n *testedNode) buildLocks(links ...*evidence.Link) (locks []evidence.Delivery) {
 	for _, link := range links {
 		block := wire.NewBlock(n.Roster, otherMember, link.Ready.Time, buildProposal(link))
-locks = append(locks, evidence.Delivery{Link: link, Certificate: n.certifyBlock(block).Certificate})
+		locks = append(locks, evidence.Delivery{Link: link, Certificate: n.certifyBlock(block).Certificate})
 	}
 	return locks
 }
@@ -264,7 +264,7 @@ func (n *testedNode) certifyBlock(block *wire.Block) *wire.Certificate {
 func (n *testedNode) requireVerdict(item wire.Items, expected bool) *wire.Block {
 	n.t.Helper()
 	block := n.sendBlock(senderMember, item)
-n.advanceTime(n.Limits.StampWindow)
+	n.advanceTime(n.Limits.StampWindow)
 	if isAccepted := takeMessage[*wire.Vote](n).Vote.Accepts(0); isAccepted != expected {
 		n.t.Fatalf("acceptance of %s is %t, expected %t", describeBlock(block), isAccepted, expected)
 	}

@@ -67,7 +67,7 @@ func TestCertificatesThatWaitForASyncCountOnce(t *testing.T) {
 	chain[len(chain)-1].Certificate = node.buildFullConfirmation(tip)
 	requireOneCopy(&wire.Supply{Deliveries: chain[len(chain)-1:]})
 	node.rejoinEmptyGroup()
-chain, _ = node.signLongestChain(otherMember)
+	chain, _ = node.signLongestChain(otherMember)
 	requireOneCopy(&wire.Supply{Locks: chain})
 }
 
