@@ -143,10 +143,11 @@ func (r *Relay) QueueConfirmation(sender int) {
 	}
 }
 
-// QueueLinkConfirmation is QueueConfirmation for sender's lock at height, while there is one.
+// QueueLinkConfirmation is QueueConfirmation for sender's lock at height, while there is one. The lock is
+// overdue, so voters may have echoed a rival since its round, and the block also has it echoed again.
 func (r *Relay) QueueLinkConfirmation(sender int, height uint64) {
 	r.QueueConfirmation(sender)
-	r.queue.senders[sender].stepHeight = height
+	r.queue.senders[sender].stepHeight, r.queue.senders[sender].needsRepetition = height, true
 }
 
 // ObserveBlock notes a block of another member, which isFromGroupRelay or relays for itself.
