@@ -200,7 +200,7 @@ func (r *roles) handleCertificate(from int, certificate *evidence.Certificate) {
 		return
 	}
 	if from == r.election.GetRelays().Current {
-		r.relayBlocks.recordParts(certificate.BlockDigest, certificatePart)
+		r.relayBlocks.recordCertificate(certificate.BlockDigest, r.member.Roster.ComputeRound(&certificate.BlockHeader))
 	}
 	r.election.HandleCertificate(from, r.ledger.HandleCertificate(certificate, r.isGroupRelay(from) || from == r.member.Self))
 }

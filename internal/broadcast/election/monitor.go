@@ -72,11 +72,11 @@ func newMonitor(member *local.Member) monitor {
 }
 
 // getFloor returns the part of a cycle for which no relay is to blame. A vote waits until
-// the earliest bound of trusted time has passed a stamp that covers the latest bounds, which takes about one width.
+// the earliest bound of trusted time has passed a stamp that covers the latest bounds, so a wide interval delays it.
 func (m *monitor) getFloor() time.Duration {
 	floor := 2*m.member.Now.RoundTrip + m.localTime + m.member.SpreadTime
-	if m.member.Now.HasTime {
-		floor += min(m.member.Now.Time.GetWidth(), m.member.Roster.Limits.BlockLifetime)
+	if limits := m.member.Roster.Limits; m.member.Now.HasTime {
+		floor += min(max(0, m.member.Now.Time.GetWidth()-limits.StampWindow/2), limits.BlockLifetime)
 	}
 	return max(floor, m.member.Timing.MinCycleTime)
 }

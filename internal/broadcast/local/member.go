@@ -194,8 +194,16 @@ func (m *Member) IsYieldingToRound() bool { return m.Now.IsHostBusy && m.Now.IsR
 // theirs a round later, so a delay shows no fault. If all members reacted to it, their n² messages would cause the next lapse.
 func (m *Member) IsRecovering() bool { return m.Now.Counter < m.recoveringUntil }
 
+// GetStepTimeout is RelayTimeout without its backoff, which successive faulty relays can cause.
+func (m *Member) GetStepTimeout() time.Duration {
+	if m.BackoffCount == 0 {
+		return m.RelayTimeout
+	}
+	return min(max(m.RelayTimeout>>m.BackoffCount, m.Timing.MinTimeout/2, 2*m.CycleTime), m.RelayTimeout)
+}
+
 // GetFinishingTimeout returns the time after which any member may have a lock echoed again. Its privileged proposers have finished by then.
-func (m *Member) GetFinishingTimeout() time.Duration { return 2 * m.RelayTimeout }
+func (m *Member) GetFinishingTimeout() time.Duration { return 2 * m.GetStepTimeout() }
 
 // GetReplyTimeout returns the time after which a peer's direct reply is late. No relay can raise it.
 func (m *Member) GetReplyTimeout() time.Duration {

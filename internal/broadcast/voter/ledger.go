@@ -173,7 +173,7 @@ func (l *Ledger) lockChain(links []*evidence.Link, certificate *evidence.Certifi
 		return false
 	case hasRival:
 		member := l.state.member
-		stream.nextEchoAt = member.Now.Counter + member.RelayTimeout
+		stream.nextEchoAt = member.Now.Counter + member.GetStepTimeout()
 	}
 	count := l.replaceLocks(stream, sharedCount, added)
 	stream.raiseRound(count, certificate, round)

@@ -144,10 +144,7 @@ func TestChainOfTheLargestCertificatesFitsTheSizeBoundAndIsDelivered(t *testing.
 		vote.Reject(evidence.MaxBlockEntryCount - 1)
 		node.rejected = vote.Rejected
 		chain, tip := node.signLongestChain(senderMember)
-		for index := range chain {
-			chain[index].Certificate = node.buildFullConfirmation(chain[index].Link)
-		}
-		encoded := wire.Append(nil, &wire.Supply{Purpose: wire.PurposeCatchUp, Deliveries: chain})
+		encoded := wire.Append(nil, &wire.Supply{Purpose: wire.PurposeCatchUp, Locks: chain})
 		// Half of the opening entries could be batches, with a window of payloads.
 		batchSize := len(evidence.AppendEntry(nil, node.signBatch(tip).StripPayload()))
 		extraSize := max(0, batchSize-len(evidence.AppendEntry(nil, tip.Subject)))
@@ -160,6 +157,7 @@ func TestChainOfTheLargestCertificatesFitsTheSizeBoundAndIsDelivered(t *testing.
 			t.Fatal(err)
 		}
 		node.receive(otherMember, decoded)
+		node.receive(otherMember, buildPush(node.Roster, evidence.Delivery{Link: tip, Certificate: node.buildFullConfirmation(tip)}))
 		if height := node.disk.getLockedHead(senderMember).Height; height != tip.Ready.Height {
 			t.Errorf("%d members: height is %d, expected %d", memberCount, height, tip.Ready.Height)
 		}

@@ -22,11 +22,12 @@ func (n *testedNode) floodOpenings(parent *evidence.Link, count int) {
 
 // A lock without its payload could never be finished, and would keep the member from ever being complete.
 func TestEchoOutlastsItsEvictedPayloadAndALateCertificateLocksNothing(t *testing.T) {
+	const cacheBytes = 16 << 20
 	node := startRejoinedNode(t)
 	opening := node.deliver(node.signOpeningLink(1, nil))
 	earlier, link := node.signBatchLink(opening), node.signBatchLink(opening)
 	block := node.requireAccepted(buildProposal(link))
-	for offset := range 2 + int(node.Limits.WindowBytes/evidence.MaxBodySize) {
+	for offset := range 2 + cacheBytes/evidence.MaxBodySize {
 		node.sendBlock(senderMember, buildProposal(node.signLink(link, node.signLargeBatch(senderMember, link.GetHead(), offset))))
 	}
 	node.receive(senderMember, node.certifyBlock(block))

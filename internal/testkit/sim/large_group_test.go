@@ -105,6 +105,11 @@ func (g *largeGroup) startGroup() {
 	}
 }
 
+// waitUntilCurrent precedes a measurement of latency. A member that has just started holds its deliveries back.
+func (g *largeGroup) waitUntilCurrent() {
+	g.runUntil(time.Second, func() bool { return !slices.ContainsFunc(g.hosts, func(h *host) bool { return !h.isCurrent() }) })
+}
+
 // generateZipfLoad queues bulletins until the repair, and batches them by the window, as package node does.
 func (g *largeGroup) generateZipfLoad() {
 	zipf, body := rand.NewZipf(g.random, 1.001, 1, uint64(len(g.senders)-1)), make([]byte, bodySize)

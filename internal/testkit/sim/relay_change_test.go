@@ -31,6 +31,7 @@ func startChangeTrial(t *testing.T) *changeTrial {
 	c.network.byteTime, c.senders, c.queuedCounts = 8*time.Nanosecond, s.hosts, make([]int, len(s.hosts))
 	c.interceptsTransfer = c.dropFailedRelays
 	c.startGroup()
+	c.waitUntilCurrent()
 	c.generateZipfLoad()
 	c.runFor(warmUpTime)
 	return c

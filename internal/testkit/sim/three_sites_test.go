@@ -39,8 +39,7 @@ func TestLatencyBetweenThreeSitesIsNearItsFloor(t *testing.T) {
 	g := &largeGroup{simulation: newSimulation(settings, rand.New(rand.NewPCG(*firstSeed, 0)), nil), t: t}
 	g.senders, g.queuedCounts = g.hosts, make([]int, len(g.hosts))
 	g.startGroup()
-	// A member that has just started holds its deliveries back until it is current.
-	g.runUntil(time.Second, func() bool { return !slices.ContainsFunc(g.hosts, func(h *host) bool { return !h.isCurrent() }) })
+	g.waitUntilCurrent()
 	latencies := g.measureLatencies(2 * time.Second)
 	p99 := latencies[len(latencies)*99/100]
 	t.Logf("p50 %s and p99 %s, with a floor of %s", latencies[len(latencies)/2], p99, floor)
