@@ -172,7 +172,7 @@ func (r *byzantineRun) runPreviousRelease(t *testing.T, publishDelay time.Durati
 	killNodes(r.cluster.nodes...)
 }
 
-// listEquivocators returns the members that equivocate while they are Byzantine. That can block their streams for good.
+// listEquivocators returns the members that equivocate while they are Byzantine.
 func (r *byzantineRun) listEquivocators() []*node {
 	return r.cluster.nodes[len(r.cluster.nodes)-r.cluster.faultBound:]
 }
@@ -252,12 +252,11 @@ func (r *byzantineRun) waitUntilRecovered(t *testing.T, nodes []*node) {
 	}
 }
 
-// checkFinalRecords requires that every node has every record, and exports it. A faulty sender's stream need not resume.
+// checkFinalRecords requires that every node has every record, and exports it.
 func (w *workload) checkFinalRecords(t *testing.T) {
 	t.Helper()
 	c := w.cluster
-	senders := slices.DeleteFunc(slices.Clone(c.nodes), func(n *node) bool { return n.hasEquivocated.Load() })
-	for _, last := range w.publishLastBulletins(t, senders) {
+	for _, last := range w.publishLastBulletins(t, c.nodes) {
 		w.addRecord(last)
 	}
 	w.waitForTotality(t, c.nodes...)

@@ -201,11 +201,7 @@ func startNodes(t *testing.T, nodes ...*node) {
 func waitUntilReady(t *testing.T, nodes ...*node) {
 	t.Helper()
 	for _, n := range nodes {
-		if n.hasEquivocated.Load() { // It may be unable to publish.
-			waitUntil(t, n.name+" is live", func() bool { return n.isLive(t.Context()) })
-		} else {
-			n.waitForSuccess(t, "/readyz")
-		}
+		n.waitForSuccess(t, "/readyz")
 	}
 }
 

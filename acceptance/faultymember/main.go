@@ -18,7 +18,7 @@ import (
 
 func main() {
 	configPath := pflag.String("config", "", "TOML settings `file`")
-	isEquivocating := pflag.Bool("equivocate", false, "sign conflicting batches and ready entries, and withhold their certificates")
+	isEquivocating := pflag.Bool("equivocate", false, "propose conflicting batches and stamps, and withhold their certificates")
 	config.AddNodeFlags(pflag.CommandLine)
 	pflag.Parse()
 	settings, err := config.LoadNode(*configPath, pflag.CommandLine)

@@ -20,9 +20,9 @@ const maxWithholdingTime = 8 * time.Second
 type sender struct {
 	*member
 	node *node.Node
-	// links are the signed links above head, which is the delivered one.
+	// locks are the echoed links above head, which is the delivered one.
 	head  evidence.Head
-	links []*evidence.Link
+	locks []evidence.Delivery
 }
 
 func (s *sender) runIncarnations() {
@@ -33,10 +33,10 @@ func (s *sender) runIncarnations() {
 		if !hasTime {
 			continue
 		}
-		// An opening entry that omits locked links must not get a certificate.
-		if signed := s.links; drawChance(4) {
-			if s.links = s.links[:rand.IntN(len(s.links)+1)]; !s.openIncarnation(now) {
-				s.links = signed
+		// An opening entry that omits a confirmed link must not get a certificate.
+		if echoed := s.locks; drawChance(4) {
+			if s.locks = s.locks[:rand.IntN(len(s.locks)+1)]; !s.openIncarnation(now) {
+				s.locks = echoed
 				continue
 			}
 		} else if !s.openIncarnation(now) {
@@ -51,14 +51,14 @@ func (s *sender) runIncarnations() {
 // updateHead reads the delivered head, and keeps the links that continue it.
 func (s *sender) updateHead() {
 	s.head = s.node.GetHistory().GetLastPart().Store.GetHeads()[s.node.GetSelf()]
-	if index := slices.IndexFunc(s.links, func(link *evidence.Link) bool { return link.Extends(s.head) }); index >= 0 {
-		s.links = s.links[index:]
+	if index := slices.IndexFunc(s.locks, func(lock evidence.Delivery) bool { return lock.Extends(s.head) }); index >= 0 {
+		s.locks = s.locks[index:]
 	} else {
-		s.links = nil
+		s.locks = nil
 	}
 }
 
-func (s *sender) getTip() evidence.Head { return chain.ComputeHead(s.head, s.links) }
+func (s *sender) getTip() evidence.Head { return chain.ComputeHead(s.head, chain.UnwrapLinks(s.locks)) }
 
 // openIncarnation numbers incarnations by the time in milliseconds, which exceeds those of earlier processes.
 func (s *sender) openIncarnation(now evidence.Interval) bool {
@@ -69,7 +69,7 @@ func (s *sender) openIncarnation(now evidence.Interval) bool {
 func (s *sender) sendBatches() bool {
 	s.updateHead()
 	switch batch := s.buildBatch(); {
-	case drawChance(100):
+	case drawChance(10):
 		return s.appendLink(batch, batch) // It gets two stamps.
 	case drawChance(10):
 		return s.appendLink(batch, s.buildBatch())
@@ -94,46 +94,54 @@ func (s *sender) buildBatch() *evidence.Batch {
 // appendLink tries to deliver each of subjects after the tip, and continues with the last that has a link. All
 // but the last are sent to a subset of the peers, so that the others and the faulty members can vote for the next.
 func (s *sender) appendLink(subjects ...evidence.Entry) bool {
-	roster, tip, ancestors := s.node.GetRoster(), s.getTip(), s.links
+	roster, tip, ancestors := s.node.GetRoster(), s.getTip(), s.locks
 	peers := listPeers(s.node)
 	voterLists := slices.Repeat([][]int{peers[:1+rand.IntN(len(peers))]}, len(subjects)-1)
 	voterLists = append(voterLists, peers)
 	for index, subject := range subjects {
 		roster.SignEntry(subject, s.node.GetSigner())
-		voters := voterLists[index]
-		echo := s.collectCertificate(voters, ancestors, []evidence.Entry{subject})
-		if echo == nil {
-			continue
+		link, err := roster.BuildLink(tip, subject, s.drawRound())
+		if err != nil {
+			continue // The batch is too old for any link.
 		}
-		ready := evidence.NewReady(tip, subject, echo)
-		roster.SignEntry(ready, s.node.GetSigner())
-		if link, err := roster.NewLink(ready, subject, echo); err == nil {
-			s.links = append(slices.Clone(ancestors), link)
-			s.finishChain(voters, s.links)
+		voters, items := voterLists[index], wire.Items{Proposed: []*evidence.Link{link}}
+		lock := evidence.Delivery{Link: link, Certificate: s.collectCertificate(voters, link.Ready.Time, items, ancestors)}
+		if roster.IsEchoed(lock) {
+			s.locks = append(slices.Clone(ancestors), lock)
+			s.finishChain(voters, s.locks)
 		}
 	}
-	return len(s.links) > len(ancestors)
+	return len(s.locks) > len(ancestors)
 }
 
-// finishChain collects the ready and the confirmation certificate of the last of links, and stops early if it withholds one.
-func (s *sender) finishChain(voters []int, links []*evidence.Link) {
-	ready := chain.GetTip(links)
-	certificate := s.collectCertificate(voters, links, []evidence.Entry{ready})
-	if certificate == nil || !s.showCertificate(voters, links, certificate) {
+// drawRound returns a time that is mostly just ahead, and sometimes so old that the stamp ends before the batch exists.
+func (s *sender) drawRound() evidence.Time {
+	now, _ := s.node.GetTimekeeper().GetInterval()
+	if drawChance(20) {
+		return now.Earliest.Add(-rand.N(time.Second))
+	}
+	return now.Latest.Add(rand.N(replyTimeout/4) >> rand.IntN(4))
+}
+
+// finishChain shows the echo certificate of the last of locks and collects its confirmation certificate, unless it withholds the first.
+func (s *sender) finishChain(voters []int, locks []evidence.Delivery) {
+	if !s.showSupply(voters, &wire.Supply{Locks: locks}) {
 		return
 	}
-	confirmation := wire.Confirmation{Sender: ready.Sender, Ready: ready.Digest}
-	if certificate = s.collectCertificate(voters, nil, nil, confirmation); certificate != nil {
-		s.showCertificate(voters, links, certificate)
+	roster, tip := s.node.GetRoster(), locks[len(locks)-1]
+	confirmation := wire.Confirmation{Sender: tip.Ready.Sender, Ready: tip.Ready.Digest, Round: tip.Ready.Time}
+	tip.Certificate = s.collectCertificate(voters, s.drawRound(), wire.Items{Confirmations: []wire.Confirmation{confirmation}}, nil)
+	if roster.IsConfirmed(tip) {
+		deliveries := chain.WrapLinks(chain.UnwrapLinks(locks))
+		deliveries[len(locks)-1] = tip
+		s.showSupply(voters, &wire.Supply{Deliveries: deliveries})
 	}
 }
 
-// showCertificate reports whether it has sent certificate to all of peers. Otherwise it sends it to one, at
+// showSupply reports whether it has pushed supply to all of peers. Otherwise it pushes it to one, at
 // once or after a delay. A closing shortens the delay.
-func (s *sender) showCertificate(peers []int, links []*evidence.Link, certificate *evidence.Certificate) bool {
-	deliveries := chain.WrapLinks(links)
-	deliveries[len(links)-1].Certificate = certificate
-	data := wire.Append(nil, &wire.Supply{Purpose: wire.PurposePush, Deliveries: deliveries})
+func (s *sender) showSupply(peers []int, supply *wire.Supply) bool {
+	data := wire.Append(nil, supply)
 	if !drawChance(4) {
 		s.sendData(data, peers...)
 		return true
@@ -147,14 +155,11 @@ func (s *sender) showCertificate(peers []int, links []*evidence.Link, certificat
 	return false
 }
 
-// collectCertificate returns a certificate of the one entry or confirmation, with every accepting vote of voters, or nil.
-func (s *sender) collectCertificate(
-	voters []int, links []*evidence.Link, entries []evidence.Entry, confirmations ...wire.Confirmation,
-) *evidence.Certificate {
+// collectCertificate returns a certificate of the one item, with every accepting vote of voters, or nil. The voters first take locks.
+func (s *sender) collectCertificate(voters []int, round evidence.Time, items wire.Items, locks []evidence.Delivery) *evidence.Certificate {
 	roster := s.node.GetRoster()
-	now, _ := s.node.GetTimekeeper().GetInterval()
-	block := wire.NewBlock(roster, s.node.GetSelf(), now.Earliest.Add(wire.ComputeVotingTime(roster)), entries, confirmations...)
-	block.Links = chain.WrapLinks(links)
+	block := wire.NewBlock(roster, s.node.GetSelf(), round, items)
+	block.Locks = locks
 	votes := collectValues[evidence.Vote](&s.votes, block.Digest, len(voters), func() { s.sendData(wire.Append(nil, block), voters...) })
 	votes = slices.DeleteFunc(append(votes, signVote(s.node, block.Digest)), func(vote evidence.Vote) bool { return !vote.Accepts(0) })
 	if len(votes) < roster.GetQuorumSize() {
