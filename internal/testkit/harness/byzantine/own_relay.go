@@ -11,28 +11,32 @@ import (
 	"github.com/hillcrest-clearing/quorate/internal/wire"
 )
 
-// ownRelay replaces the node's relay. It has the entries that senders submit to the member, and
+// cycleInterval is the mean pause between two cycles of an ownRelay.
+const cycleInterval = 10 * time.Millisecond
+
+// ownRelay proposes beside the node's relay, or in its place. It has the entries that senders submit to the member, and
 // those of the node, for which the member is a privileged proposer in every term.
 type ownRelay struct {
 	*member
 	entries entryLog
 }
 
-// replaceRelay calls runCycle again and again, which counts its successes.
-func replaceRelay(m *member, runCycle func(r *ownRelay)) *ownRelay {
-	const cycleInterval = 10 * time.Millisecond
+// replaceRelay silences the node as a sender and a relay. It calls runCycle again and again, which counts its successes.
+func replaceRelay(m *member, runCycle func(r *ownRelay)) {
 	r := &ownRelay{member: m}
 	observeOwnEntries(m, &r.entries, func(evidence.Entry) {})
 	m.outgoing = append(m.outgoing, dropKinds(m.peers, wire.KindSubmit, wire.KindBlock, wire.KindCertificate, wire.KindSupply))
-	filterReceived(m, func(_ int, submit *wire.Submit) bool {
-		for _, entry := range submit.Entries {
-			r.entries.addEntry(entry)
-		}
-		return false
-	})
+	filterReceived(m, r.takeSubmit)
 	m.actionKinds = []wire.Kind{}
 	m.runPeriodically(cycleInterval, func(int) { runCycle(r) })
-	return r
+}
+
+// takeSubmit is a filter that keeps the entries of submit from the node.
+func (r *ownRelay) takeSubmit(_ int, submit *wire.Submit) bool {
+	for _, entry := range submit.Entries {
+		r.entries.addEntry(entry)
+	}
+	return false
 }
 
 // buildChains returns the fresh links in round of each sender whose entries continue its delivered head, but for those in skipped.
@@ -178,16 +182,16 @@ func proposeFalseRounds(m *member) {
 	})
 }
 
-// replayEntries withholds the entries of the victims, and serves the other senders. In its term and after it, it proposes what it
-// has withheld again and again: after its deadline, after its sender has opened again or was wiped, and at the head of that time.
+// replayEntries withholds the entries of the victims, while the node serves the other senders. In its term and after
+// it, it keeps proposing them: after its deadline, after its sender has opened again or was wiped, and at the head of that time.
 func replayEntries(m *member) {
 	const replayInterval = 300 * time.Millisecond
-	r := replaceRelay(m, func(r *ownRelay) {
-		round := m.pickRound()
-		r.deliverChains(round, slices.DeleteFunc(r.buildChains(round, nil), func(links []*evidence.Link) bool {
-			return slices.Contains(m.victims, links[0].Ready.Sender)
-		}))
+	r, expired := &ownRelay{member: m}, &entryLog{}
+	m.actionKinds = []wire.Kind{}
+	filterReceived(m, func(peer int, submit *wire.Submit) bool {
+		return !slices.Contains(m.victims, peer) || r.takeSubmit(peer, submit)
 	})
+	m.runPeriodically(cycleInterval/4, func(int) { r.proposeExpiredBatches(expired) })
 	observeBlocks(m, func(block *wire.Block) {
 		for _, link := range block.Proposed {
 			if slices.Contains(m.victims, link.Ready.Sender) {
@@ -210,4 +214,28 @@ func replayEntries(m *member) {
 		m.actionCount.Add(uint64(len(chains)))
 		r.deliverChains(round, chains)
 	})
+}
+
+// proposeExpiredBatches proposes each withheld batch once, as soon as its deadline has passed. It adds those to expired.
+func (r *ownRelay) proposeExpiredBatches(expired *entryLog) {
+	for _, victim := range r.victims {
+		head, round := r.getHead(victim), r.pickRound()
+		entries := r.entries.listSuccessors(victim, head)
+		index := slices.IndexFunc(entries, func(entry evidence.Entry) bool {
+			batch, isBatch := entry.(*evidence.Batch)
+			return isBatch && batch.NotAfter != 0 && batch.NotAfter < round.Add(r.roster.Limits.StampWindow)
+		})
+		if index < 0 || !expired.addEntry(entries[index]) {
+			continue
+		}
+		links := r.buildChain(head, round, entries[:index+1]...)
+		if len(links) > 0 {
+			head = links[len(links)-1].GetHead()
+		}
+		if len(links) == index {
+			links = append(links, buildInvalidLink(head, round, entries[index]))
+		}
+		r.startDelivery(r.peers, links)
+		r.actionCount.Add(1)
+	}
 }

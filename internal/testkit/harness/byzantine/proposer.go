@@ -78,6 +78,11 @@ func (m *member) buildChain(head evidence.Head, round evidence.Time, subjects ..
 	return links
 }
 
+// buildInvalidLink is for a subject that buildChain refuses. The result has only the fields that a block encodes.
+func buildInvalidLink(head evidence.Head, round evidence.Time, subject evidence.Entry) *evidence.Link {
+	return &evidence.Link{Ready: &evidence.Ready{Height: head.Height + 1, Predecessor: head.Digest, Time: round}, Subject: subject}
+}
+
 // buildBlock returns this member's block of items in round. The voters first take locks.
 func (m *member) buildBlock(round evidence.Time, items wire.Items, locks ...evidence.Delivery) *wire.Block {
 	block := wire.NewBlock(m.roster, m.self, round, items)

@@ -60,9 +60,7 @@ func backdateBatches(m *member) {
 		links := m.buildChain(head, m.pickRound(), append(ancestors, conflict)...)
 		if len(links) == len(ancestors) {
 			m.sendMessage(&wire.Submit{Entries: []evidence.Entry{conflict}}, m.peers...)
-			// The encoding of a fresh link has only its subject and its parent.
-			ready := &evidence.Ready{Height: head.Height + 1, Predecessor: head.Digest, Time: m.pickRound()}
-			links = []*evidence.Link{{Ready: ready, Subject: conflict}}
+			links = []*evidence.Link{buildInvalidLink(head, m.pickRound(), conflict)}
 		}
 		m.startDelivery(m.peers, links)
 	})
