@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/hillcrest-clearing/quorate/evidence"
+	"github.com/hillcrest-clearing/quorate/internal/attestation"
 )
 
 // A collection lasts at most collectionLifetimeCount block lifetimes, and each statement is open for attemptLifetimeCount.
@@ -17,6 +18,8 @@ const collectionLifetimeCount, attemptLifetimeCount = 4, 2
 type collection struct {
 	roster   *evidence.Roster
 	earliest evidence.Time
+	// nonce is nil unless the result is an attestation.
+	nonce *attestation.Nonce
 	// attempts have ascending values of Latest, each at least minLatest.
 	attempts  []attempt
 	minLatest evidence.Time
@@ -55,9 +58,11 @@ func (c *collection) startAttempt(now time.Duration, view *View) *evidence.Check
 	statement := evidence.CheckpointStatement{
 		Interval: evidence.Interval{Earliest: c.earliest, Latest: latest}, Lengths: view.Delivered, Digests: view.Digests,
 	}
-	c.attempts = append(c.attempts, attempt{
-		Checkpoint: evidence.Checkpoint{CheckpointStatement: statement}, message: c.roster.BuildCheckpointMessage(&statement),
-	})
+	message := c.roster.BuildCheckpointMessage(&statement)
+	if c.nonce != nil {
+		message = attestation.BuildMessage(c.roster, &statement, *c.nonce)
+	}
+	c.attempts = append(c.attempts, attempt{Checkpoint: evidence.Checkpoint{CheckpointStatement: statement}, message: message})
 	return &statement
 }
 

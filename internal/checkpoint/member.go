@@ -49,7 +49,10 @@ type Member struct {
 	random *rand.Rand
 	output Output
 
-	witness witness
+	witness, attestationWitness witness
+	// attestation is nil while none is collected, and attested receives its result.
+	attestation *collection
+	attested    chan *evidence.Checkpoint
 	// collection and survey are nil while none is in progress.
 	collection *collection
 	survey     *survey
@@ -77,6 +80,7 @@ func NewMember(roster *evidence.Roster, self int, signer evidence.Signer, seed [
 	return &Member{
 		roster: roster, self: self, signer: signer, random: rand.New(rand.NewChaCha8(seed)),
 		witness: make(witness, roster.GetMemberCount()), kept: kept, latest: kept, offered: kept, timeLimit: math.MaxInt64,
+		attestationWitness: make(witness, roster.GetMemberCount()),
 	}
 }
 
@@ -156,6 +160,7 @@ func (m *Member) Tick(now time.Duration, view *View) (isBusy bool) {
 			m.HandleConnection(peer)
 		}
 	}
+	isAttesting := m.tickAttestations(now, view)
 	if view == nil {
 		m.collection, m.dueAt, m.demanded = nil, 0, 0
 		return false
@@ -167,7 +172,7 @@ func (m *Member) Tick(now time.Duration, view *View) (isBusy bool) {
 			m.broadcastMessage(encodeRequest(statement))
 		}
 	}
-	return m.witness.decideRequests(view, m.signStatement) || m.collection != nil
+	return m.witness.decideRequests(view, m.signStatement) || m.collection != nil || isAttesting
 }
 
 func (m *Member) scheduleCollection(now time.Duration, view *View) {
@@ -285,8 +290,12 @@ func (m *Member) HandleMessage(now time.Duration, peer int, data []byte) (signat
 		return quorumSize, m.handleQuery(peer, reader)
 	case kindAnswer:
 		return m.handleAnswer(now, peer, reader)
+	case kindAttestationRequest:
+		return requestCost, m.handleAttestationRequest(peer, reader)
+	case kindAttestationSignature:
+		return 1, m.handleAttestationSignature(peer, reader)
 	}
-	return 0, fmt.Errorf("message kind is %d, expected %d to %d", data[0], kindRequest, kindAnswer)
+	return 0, fmt.Errorf("message kind is %d, expected %d to %d", data[0], kindRequest, kindAttestationSignature)
 }
 
 func (m *Member) handleQuery(peer int, reader *codec.Reader) error {

@@ -7,12 +7,14 @@ import (
 
 // The first byte of a message is its kind. This package owns the kinds 112 to 119.
 const (
-	kindRequest      = iota + 112 // statement
-	kindSignature                 // the statement's latest i64 | signature [64]
-	kindAnnouncement              // checkpoint
-	kindQuery                     // threshold: bulletin count u64 | history bytes u64
-	kindAnswer                    // has the history bytes u8 | has checkpoint u8 | if so: checkpoint record
-	endKind          = 120
+	kindRequest              = iota + 112 // statement
+	kindSignature                         // the statement's latest i64 | signature [64]
+	kindAnnouncement                      // checkpoint
+	kindQuery                             // threshold: bulletin count u64 | history bytes u64
+	kindAnswer                            // has the history bytes u8 | has checkpoint u8 | if so: checkpoint record
+	kindAttestationRequest                // nonce [32] | statement
+	kindAttestationSignature              // nonce [32] | the same as kindSignature
+	endKind                  = 120
 )
 
 // IsOwnKind reports whether Member.HandleMessage takes the messages of kind.

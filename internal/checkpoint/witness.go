@@ -1,9 +1,11 @@
 package checkpoint
 
 import (
+	"math"
 	"slices"
 
 	"github.com/hillcrest-clearing/quorate/evidence"
+	"github.com/hillcrest-clearing/quorate/internal/attestation"
 )
 
 // witness decides which statements this member signs. It is indexed by collector.
@@ -16,6 +18,8 @@ type witnessSlot struct {
 	// confirmed links for which this member had voted by then. A later one can lack an outranked lock, and has later deliveries.
 	minHeights []uint64
 	lockedBy   evidence.Time
+	// nonce is nil unless request is for an attestation. minHeights then covers all locks at its first reading, which follows the nonce.
+	nonce *attestation.Nonce
 }
 
 // coversLocks reports whether the slot's request, whose Earliest has passed, covers this member's locks of that time.
@@ -31,7 +35,11 @@ func (s *witnessSlot) coversLocks(view *View) bool {
 	if isCovered() {
 		return true
 	}
-	heights := view.ListLockedHeights(s.lockedBy)
+	lockedBy := s.lockedBy
+	if s.nonce != nil {
+		lockedBy = math.MaxInt64
+	}
+	heights := view.ListLockedHeights(lockedBy)
 	for sender := range min(len(heights), len(s.minHeights)) {
 		heights[sender] = min(heights[sender], s.minHeights[sender])
 	}

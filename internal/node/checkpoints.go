@@ -10,6 +10,7 @@ import (
 
 	"github.com/hillcrest-clearing/quorate/evidence"
 	"github.com/hillcrest-clearing/quorate/internal/admission"
+	"github.com/hillcrest-clearing/quorate/internal/attestation"
 	"github.com/hillcrest-clearing/quorate/internal/broadcast"
 	"github.com/hillcrest-clearing/quorate/internal/checkpoint"
 	"github.com/hillcrest-clearing/quorate/internal/nodeerror"
@@ -30,6 +31,9 @@ type checkpointDriver struct {
 	isHistoryLarge atomic.Bool
 	// isLogChecked is false while the logs may have a postdated checkpoint.
 	isLogChecked atomic.Bool
+	attestations attestation.Batcher
+	// nextAttestationAt belongs to collectAttestation.
+	nextAttestationAt time.Duration
 
 	// The engine's mutex may be acquired under mutex.
 	mutex  sync.Mutex
@@ -49,9 +53,11 @@ func newCheckpointDriver(node *Node, signer evidence.Signer) *checkpointDriver {
 		member.SetDelivered(listLengths(node.store.GetHeads()))
 		member.DiscardUncovered()
 	}
-	return &checkpointDriver{
+	created := &checkpointDriver{
 		node: node, log: log, pastHeads: checkpoint.NewPastHeads(node.roster), signal: make(chan struct{}, 1), member: member,
 	}
+	created.attestations.Collect = created.collectAttestation
+	return created
 }
 
 func (d *checkpointDriver) applyInput(input func(member *checkpoint.Member, now time.Duration)) {
