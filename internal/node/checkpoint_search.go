@@ -3,7 +3,6 @@ package node
 import (
 	"cmp"
 	"context"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -11,7 +10,6 @@ import (
 	"github.com/hillcrest-clearing/quorate/evidence"
 	"github.com/hillcrest-clearing/quorate/internal/checkpoint"
 	"github.com/hillcrest-clearing/quorate/internal/history"
-	"github.com/hillcrest-clearing/quorate/internal/pinlog"
 	"github.com/hillcrest-clearing/quorate/internal/wait"
 )
 
@@ -43,26 +41,8 @@ type searchResult struct {
 }
 
 func (n *Node) searchCheckpointLogs(search checkpoint.Search) searchResult {
-	parts := n.history.ListParts()
-	if parts = slices.Clone(parts[:min(len(parts), int(n.roster.Epoch))]); !search.IsForward {
-		slices.Reverse(parts)
-	}
-	for _, part := range parts {
-		isAccepted := func(signed *evidence.Checkpoint) bool { return n.isPlausible(part, signed) }
-		if found := n.getCheckpointLog(part.File.Roster).FindAccepted(search, isAccepted); found != nil {
-			found.PinProof = n.pinLogs[part.File.Roster.Epoch].FindProofs(pinlog.NewCheckpointEntry(found))[0]
-			return searchResult{Search: search, found: found, part: part}
-		}
-	}
-	return searchResult{Search: search}
-}
-
-// isPlausible reports whether signed, a checkpoint of part's epoch, agrees with trusted time, the delivered links and the closings.
-// A log can have one that does not, if the node stored it before it knew of the closing.
-func (n *Node) isPlausible(part *history.Part, signed *evidence.Checkpoint) bool {
-	file, roster := n.history.GetLastPart().File, part.File.Roster
-	return !n.isPostdated(signed) && (part.IsClosed() || checkpoint.IsCovered(signed, listLengths(part.Store.GetHeads()))) &&
-		file.CheckCheckpointBounds(roster, signed) == nil && !file.HasLostHead(roster, signed)
+	found, part := n.getCheckpointStore().FindCheckpoint(search, n.roster.Epoch)
+	return searchResult{Search: search, found: found, part: part}
 }
 
 // checkpointFinder runs concurrent searches at the peers. A peer queues only one, so they take turns there, and a silent peer
@@ -109,13 +89,6 @@ func (f *checkpointFinder) askPeer(ctx context.Context, peer int, search checkpo
 	return result
 }
 
-// isGenuine checks a peer's result, which has a checkpoint.
-func (f *checkpointFinder) isGenuine(offered searchResult) bool {
-	roster := offered.part.File.Roster
-	return f.node.isPlausible(offered.part, offered.found) &&
-		f.node.pinLogs[roster.Epoch].AcceptsEntry(pinlog.NewCheckpointEntry(offered.found)) && roster.VerifyCheckpoint(offered.found) == nil
-}
-
 // askPeers returns best, or a peer's better result, which it stores. A faulty peer can only withhold one, for one block lifetime.
 func (f *checkpointFinder) askPeers(ctx context.Context, best searchResult) searchResult {
 	node, search, own, replyCount := f.node, best.Search, best.found, 0
@@ -129,7 +102,8 @@ func (f *checkpointFinder) askPeers(ctx context.Context, best searchResult) sear
 	}
 	for pendingCount := len(f.peers); pendingCount > 0 && !best.IsNear(best.found); pendingCount-- {
 		if offered := <-results; offered.part != nil {
-			if replyCount++; best.IsImprovement(offered.part.File.Roster, offered.found, best.found) && f.isGenuine(offered) {
+			if replyCount++; best.IsImprovement(offered.part.File.Roster, offered.found, best.found) &&
+				node.getCheckpointStore().IsGenuine(offered.part, offered.found) {
 				best = offered
 			}
 		}

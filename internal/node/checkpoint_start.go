@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/hillcrest-clearing/quorate/evidence"
-	"github.com/hillcrest-clearing/quorate/internal/broadcast/chain"
 	"github.com/hillcrest-clearing/quorate/internal/checkpoint"
 	"github.com/hillcrest-clearing/quorate/internal/history"
 	"github.com/hillcrest-clearing/quorate/internal/store"
@@ -18,19 +17,6 @@ import (
 // limitBytesPerBulletin converts catch_up_limit to a size, so that it also bounds a history of few
 // bulletins that are large or share no certificates. It is below the size of a bulletin of the reference load.
 const limitBytesPerBulletin = 512
-
-// startPoint is a proven state of one epoch, near which an empty store can start.
-type startPoint struct {
-	part *history.Part
-	// heights has, by member, a height that the group has delivered.
-	heights []uint64
-	// latest is a time by which every link up to heights was stamped, unless a restored group has reused them.
-	latest evidence.Time
-	// isOffered is true for a peer's checkpoint, which another one can replace, and false for a closing.
-	isOffered bool
-	// skippedHeights is nil unless the store must skip exactly these links of each member.
-	skippedHeights []uint64
-}
 
 // computeMinStartCount returns the sum of the senders' last sequences from which an empty store of part starts near its end.
 func (n *Node) computeMinStartCount(part *history.Part) (count uint64) {
@@ -83,12 +69,12 @@ func (n *Node) recoverStore(ctx context.Context) (store.State, error) {
 		if offer.Checkpoint == nil {
 			return state, ctx.Err()
 		}
-		point := startPoint{part: part, latest: offer.Checkpoint.Latest, isOffered: true}
+		point := history.StartPoint{Part: part, Latest: offer.Checkpoint.Latest, IsOffered: true}
 		for _, length := range offer.Checkpoint.Lengths {
-			point.heights = append(point.heights, length.Height)
+			point.Heights = append(point.Heights, length.Height)
 		}
 		if anchors, err := n.fetchAnchors(ctx, &point); err == nil {
-			return point.startStore(anchors)
+			return point.StartStore(anchors)
 		} else if ctx.Err() != nil {
 			return state, err
 		}
@@ -115,16 +101,13 @@ func (d *checkpointDriver) surveyPeers(ctx context.Context, threshold checkpoint
 
 // findClosingStart returns the end of a closed part if it may skip links and its history is long, and otherwise nil.
 // A store can pass lost links only by starting right above them, so that point takes precedence.
-func (n *Node) findClosingStart(part *history.Part) *startPoint {
-	closing, count := n.history.ListParts()[part.File.Roster.Epoch].File.PreviousClosing, uint64(0)
-	// The closing's votes confirm its heads, and a verified closing certifies each of its entries.
-	stamp, _ := part.File.Roster.ComputeStamp(closing.Certificate, closing.Certificate.Entries[0])
-	point := &startPoint{part: part, latest: stamp.Latest}
-	for _, head := range part.GetRetainedHeads() {
-		point.heights, count = append(point.heights, head.Height), count+head.LastSequence
-	}
-	if point.skippedHeights = part.ListLostHeights(); point.skippedHeights != nil && part.Store.IsEmpty() {
+func (n *Node) findClosingStart(part *history.Part) *history.StartPoint {
+	point, count := n.history.GetClosingStart(part), uint64(0)
+	if point.SkippedHeights != nil && part.Store.IsEmpty() {
 		return point
+	}
+	for _, head := range part.GetRetainedHeads() {
+		count += head.LastSequence
 	}
 	isLong := count >= n.computeMinStartCount(part) || n.checkpoints.isHistoryLarge.Load()
 	if !isLong || !n.maySkipLinks(part) {
@@ -133,46 +116,28 @@ func (n *Node) findClosingStart(part *history.Part) *startPoint {
 	return point
 }
 
-func (p *startPoint) startStore(anchors []evidence.Delivery) (store.State, error) {
-	roster, latest := p.part.File.Roster, p.latest
-	// A checkpoint names no digests, so it may be of a lost history. The votes for an anchor follow the stamps of its own ancestors.
-	for _, anchor := range anchors {
-		if stamp, isCertified := chain.ComputeCertificateStamp(roster, anchor); isCertified {
-			latest = max(latest, stamp.Latest)
-		}
-	}
-	// A stamp's latest is at most that of an honest vote, and so ahead of that vote's instant by less than its width.
-	if latest = latest.Add(roster.Limits.MaxStampWidth); p.skippedHeights != nil {
-		if err := p.part.Store.BeginCatchUp(); err != nil {
-			return store.State{}, err
-		}
-		return p.part.Store.StartAt(anchors, latest)
-	}
-	return p.part.Store.StartAbove(anchors, latest)
-}
-
-// fetchAnchors returns the result of an anchorSearch.
+// fetchAnchors returns the result of an history.AnchorSearch.
 // It fails only if ctx ends, or if no peer serves a fetch for an offered point.
-func (n *Node) fetchAnchors(ctx context.Context, point *startPoint) (anchors []evidence.Delivery, err error) {
-	roster := point.part.File.Roster
-	if point.skippedHeights == nil {
+func (n *Node) fetchAnchors(ctx context.Context, point *history.StartPoint) (anchors []evidence.Delivery, err error) {
+	roster := point.Part.File.Roster
+	if point.SkippedHeights == nil {
 		n.logger.Info("the history is longer than catch_up_limit: the node starts from a checkpoint",
-			"epoch", roster.Epoch, "checkpoint", point.latest.String(), "fetch_history", n.settings.FetchesHistory)
+			"epoch", roster.Epoch, "checkpoint", point.Latest.String(), "fetch_history", n.settings.FetchesHistory)
 	}
-	search := newAnchorSearch(point)
-	for slices.Min(search.listHeights()) != wire.SkipSender {
-		switch reply, err := n.backfiller.fetchLinks(ctx, point.part, &wire.Fetch{Heights: search.listHeights()}); {
+	search := history.NewAnchorSearch(point)
+	for slices.Min(search.ListHeights()) != wire.SkipSender {
+		switch reply, err := n.backfiller.fetchLinks(ctx, point.Part, &wire.Fetch{Heights: search.ListHeights()}); {
 		case ctx.Err() != nil:
 			return nil, ctx.Err()
 		case err != nil:
 			n.logger.Warn("the node waits for a peer that has the links from which it starts", "error", err)
-			if point.isOffered {
+			if point.IsOffered {
 				return nil, err
 			}
 			n.historyWatch.recordFetch(err, n.counter.Read())
 		default:
-			search.addReply(reply)
+			search.AddReply(reply)
 		}
 	}
-	return search.anchors, nil
+	return search.Anchors, nil
 }

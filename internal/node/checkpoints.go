@@ -162,7 +162,7 @@ func (d *checkpointDriver) runTicks(ctx context.Context) {
 
 // getCheckpointLog returns the stored checkpoints of roster's epoch.
 func (n *Node) getCheckpointLog(roster *evidence.Roster) *checkpoint.Log {
-	return checkpoint.NewLog(roster, n.getEpochPath(roster.Epoch, "checkpoints"))
+	return n.getCheckpointStore().GetLog(roster)
 }
 
 // CollectCheckpoint returns a checkpoint whose Earliest is not before the call, or why the node is not live.

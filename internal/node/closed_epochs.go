@@ -110,11 +110,11 @@ func (c *closedEpochs) recoverFailedStore(part *history.Part) (err error) {
 }
 
 // startAt starts the empty store of point's part at anchors.
-func (c *closedEpochs) startAt(point *startPoint, anchors []evidence.Delivery) error {
+func (c *closedEpochs) startAt(point *history.StartPoint, anchors []evidence.Delivery) error {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	c.isRecovered[point.part] = false
-	_, err := point.startStore(anchors)
+	c.isRecovered[point.Part] = false
+	_, err := point.StartStore(anchors)
 	return err
 }
 
@@ -156,12 +156,12 @@ func (n *Node) fetchMissingLinks(ctx context.Context, part *history.Part, denial
 }
 
 // startClosedEpoch starts the empty store of point's part, and reports whether a fetch may follow.
-func (n *Node) startClosedEpoch(ctx context.Context, point *startPoint) bool {
+func (n *Node) startClosedEpoch(ctx context.Context, point *history.StartPoint) bool {
 	anchors, err := n.fetchAnchors(ctx, point)
 	if err == nil {
 		err = n.service.closed.startAt(point, anchors)
 	}
-	n.service.closed.deliverLinks(point.part, nil) // It logs a failed disk.
+	n.service.closed.deliverLinks(point.Part, nil) // It logs a failed disk.
 	return err == nil
 }
 

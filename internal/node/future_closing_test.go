@@ -33,7 +33,7 @@ func TestCollectedCheckpointIsValidAfterAClosingInTheFuture(t *testing.T) {
 			return signed != nil
 		})
 		c.requireNoError(adopted.CheckCheckpointBounds(adopted.Roster, signed))
-		if collector.isPostdated(signed) || signed.CountBulletins() != uint64(index+1) {
+		if signed.Earliest > collector.readTimeLimit() || signed.CountBulletins() != uint64(index+1) {
 			t.Errorf("the checkpoint has %d bulletins at %s, expected %d at the present", signed.CountBulletins(), signed.Earliest, index+1)
 		}
 		c.waitUntil("a narrow checkpoint, from which an empty node can start", func() bool {

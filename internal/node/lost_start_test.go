@@ -92,8 +92,8 @@ func TestStartAtALostCheckpointHidesNoLaterBulletin(t *testing.T) {
 		t.Fatal(err)
 	}
 	defer opened.Close()
-	point := startPoint{part: &history.Part{File: group.NewRosterFile(), Store: opened}, latest: lostAt}
-	if _, err := point.startStore(links[2:]); err != nil {
+	point := history.StartPoint{Part: &history.Part{File: group.NewRosterFile(), Store: opened}, Latest: lostAt}
+	if _, err := point.StartStore(links[2:]); err != nil {
 		t.Fatal(err)
 	}
 	for earliest, expected := range map[evidence.Time]error{reusedAt: store.ErrNotFetched, reusedAt.Add(time.Hour): nil} {

@@ -15,6 +15,7 @@ import (
 	"github.com/hillcrest-clearing/quorate/evidence"
 	"github.com/hillcrest-clearing/quorate/internal/addressbook"
 	"github.com/hillcrest-clearing/quorate/internal/checkpoint"
+	"github.com/hillcrest-clearing/quorate/internal/checkpointstore"
 	"github.com/hillcrest-clearing/quorate/internal/config"
 	"github.com/hillcrest-clearing/quorate/internal/counter"
 	"github.com/hillcrest-clearing/quorate/internal/disk"
@@ -105,7 +106,7 @@ func openNode(service *Service, settings *config.Node) (_ *Node, err error) {
 		addresses: service.newAddressView(settings),
 	}
 	node.conflicts, node.equivocations = newConflictFinder(node), openEquivocationLog(node)
-	node.pinLogs = openPinLogs(part.File, node.getEpochPath)
+	node.pinLogs = checkpointstore.OpenPinLogs(settings.DataDirectory, part.File)
 	node.driver = newDriver(node, settings.NodeKey)
 	node.publisher = node.newPublisher()
 	node.inboxes = newInboxes(node)

@@ -19,11 +19,6 @@ func (n *Node) readTimeLimit() evidence.Time {
 	return math.MaxInt64
 }
 
-// isPostdated takes a checkpoint or nil.
-func (n *Node) isPostdated(signed *evidence.Checkpoint) bool {
-	return signed != nil && signed.Earliest > n.readTimeLimit()
-}
-
 // removePostdatedCheckpoints reports whether the logs of all epochs are known to have none left.
 func (n *Node) removePostdatedCheckpoints() (isComplete bool) {
 	for _, part := range n.history.ListParts() {

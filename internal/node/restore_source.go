@@ -32,7 +32,7 @@ func (n *Node) recoverAtSource(ctx context.Context, part *history.Part, source i
 	if err != nil || len(anchors) == 0 {
 		return state, err
 	}
-	return point.startStore(anchors)
+	return point.StartStore(anchors)
 }
 
 // startClosedEpochAtSource is startClosedEpoch for a node with restore_from.
@@ -46,42 +46,42 @@ func (n *Node) startClosedEpochAtSource(ctx context.Context, part *history.Part,
 }
 
 // fetchSourceAnchors returns no anchors if source reports no gap in part. It fails only if ctx ends.
-func (n *Node) fetchSourceAnchors(ctx context.Context, part *history.Part, source int) (*startPoint, []evidence.Delivery, error) {
+func (n *Node) fetchSourceAnchors(ctx context.Context, part *history.Part, source int) (*history.StartPoint, []evidence.Delivery, error) {
 	point := n.fetchSourceStart(ctx, part, source)
 	if point == nil {
 		return nil, nil, ctx.Err()
 	}
-	search := newAnchorSearch(point)
-	for heights := search.listHeights(); slices.Min(heights) != wire.SkipSender; heights = search.listHeights() {
+	search := history.NewAnchorSearch(point)
+	for heights := search.ListHeights(); slices.Min(heights) != wire.SkipSender; heights = search.ListHeights() {
 		reply, err := n.backfiller.fetchLinks(ctx, part, &wire.Fetch{Heights: heights})
 		if ctx.Err() != nil {
 			return nil, nil, ctx.Err()
 		} else if err == nil {
-			search.addReply(reply)
+			search.AddReply(reply)
 			continue
 		}
 		n.logger.Warn("the node waits for a peer that has the links from which it starts", "error", err)
 		// A failed fetch can reveal further damage to source, which then answers with a higher start.
 		// The anchors of the other senders stay, since a fetch also fails if none of its random peers is source.
 		if answer := n.fetchSourceStart(ctx, part, source); answer != nil {
-			point.skippedHeights = answer.skippedHeights
+			point.SkippedHeights = answer.SkippedHeights
 		}
 	}
-	if len(search.anchors) == 0 {
+	if len(search.Anchors) == 0 {
 		n.queries.unskippedEpochs.Store(part.File.Roster.Epoch, true)
 	}
-	return point, search.anchors, nil
+	return point, search.Anchors, nil
 }
 
 // fetchSourceStart returns the start of source's store of part, or nil if ctx ends. It proves nothing, so an anchor
 // needs a confirmation or the closing.
-func (n *Node) fetchSourceStart(ctx context.Context, part *history.Part, source int) *startPoint {
+func (n *Node) fetchSourceStart(ctx context.Context, part *history.Part, source int) *history.StartPoint {
 	const warningInterval = 30 * time.Second
 	roster := part.File.Roster
-	point := &startPoint{part: part, heights: make([]uint64, roster.GetMemberCount())}
+	point := &history.StartPoint{Part: part, Heights: make([]uint64, roster.GetMemberCount())}
 	if part.IsClosed() {
 		for sender, head := range part.GetRetainedHeads() {
-			point.heights[sender] = head.Height
+			point.Heights[sender] = head.Height
 		}
 	}
 	for warnAt := n.counter.Read() + n.roster.Limits.BlockLifetime; wait.ForDuration(ctx, minBackfillTimeout); {
@@ -90,9 +90,9 @@ func (n *Node) fetchSourceStart(ctx context.Context, part *history.Part, source 
 			answer = n.queries.fetchAnswer(ctx, source, kindStartQuery, codec.AppendUint64(nil, roster.Epoch))
 		}
 		reader := codec.NewReader(answer)
-		point.skippedHeights = make([]uint64, len(point.heights))
-		for sender := range point.skippedHeights {
-			point.skippedHeights[sender] = reader.ReadUint64()
+		point.SkippedHeights = make([]uint64, len(point.Heights))
+		for sender := range point.SkippedHeights {
+			point.SkippedHeights[sender] = reader.ReadUint64()
 		}
 		if reader.Finish() == nil {
 			return point
