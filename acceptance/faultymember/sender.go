@@ -69,7 +69,7 @@ func (s *sender) openIncarnation(now evidence.Interval) bool {
 func (s *sender) sendBatches() bool {
 	s.updateHead()
 	switch batch := s.buildBatch(); {
-	case drawChance(10):
+	case drawChance(20):
 		return s.appendLink(batch, batch) // It gets two stamps.
 	case drawChance(10):
 		return s.appendLink(batch, s.buildBatch())

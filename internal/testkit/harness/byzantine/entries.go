@@ -31,7 +31,8 @@ func (l *entryLog) addEntry(entry evidence.Entry) bool {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	header := entry.GetHeader()
-	if slices.ContainsFunc(l.bySender[header.Sender], func(known evidence.Entry) bool { return known.GetHeader().Digest == header.Digest }) {
+	isSame := func(known evidence.Entry) bool { return known.GetHeader().Digest == header.Digest }
+	if slices.ContainsFunc(l.bySender[header.Sender], isSame) {
 		return false
 	}
 	if l.bySender == nil {
@@ -116,7 +117,7 @@ func drawDigest() (digest evidence.Digest) {
 type ownChain struct {
 	*member
 	openings []evidence.Digest
-	// batches are the recent ones under the last opening entry.
+	// batches include all that it has signed above the delivered head.
 	batches []*evidence.Batch
 }
 
@@ -124,7 +125,8 @@ type ownChain struct {
 // head under an opening entry of its own. The node never relays, and shows no lock.
 func takeOverChain(m *member, interval time.Duration, step func(c *ownChain, head evidence.Head)) {
 	c := &ownChain{member: m}
-	m.outgoing = append(m.outgoing, dropKinds(m.peers, wire.KindSubmit, wire.KindBlock, wire.KindComparison, wire.KindAnswer, wire.KindSupply))
+	m.outgoing = append(m.outgoing,
+		dropKinds(m.peers, wire.KindSubmit, wire.KindBlock, wire.KindComparison, wire.KindAnswer, wire.KindSupply))
 	m.actionKinds = []wire.Kind{} // step counts its successes.
 	m.runPeriodically(interval, func(int) {
 		if head := m.getHead(m.self); slices.Contains(c.openings, head.Opening) {
@@ -149,7 +151,8 @@ func (c *ownChain) getBatch(head evidence.Head, offset uint64, body []byte) evid
 			return batch
 		}
 	}
-	c.batches = slices.DeleteFunc(c.batches, func(batch *evidence.Batch) bool { return batch.FirstSequence <= c.getHead(c.self).LastSequence })
+	delivered := c.getHead(c.self).LastSequence
+	c.batches = slices.DeleteFunc(c.batches, func(batch *evidence.Batch) bool { return batch.FirstSequence <= delivered })
 	c.batches = append(c.batches, c.signBatch(head, head.LastSequence+offset, body, c.getTime()))
 	return c.batches[len(c.batches)-1]
 }

@@ -140,7 +140,8 @@ func revealAfterEviction(m *member) {
 			return
 		}
 		for range evictingBlockCount {
-			m.sendBlock(m.honest, m.buildBlock(m.getTime(), wire.Items{Repetitions: []wire.Repetition{{Sender: m.self, Ready: drawDigest()}}}))()
+			items := wire.Items{Repetitions: []wire.Repetition{{Sender: m.self, Ready: drawDigest()}}}
+			m.sendBlock(m.honest, m.buildBlock(m.getTime(), items))()
 		}
 		m.sendMessage(&wire.Certificate{Certificate: halt[0].Certificate}, m.honest...)
 		m.actionCount.Add(1)

@@ -131,17 +131,23 @@ func repeatEnvelopes(m *member) {
 	}
 }
 
-// floodRelays submits the same large batch, which follows a gap in the sequences, to every honest member again and again.
+// floodRelays submits the same large batch, which follows a gap in the sequences, to every honest member again and
+// again. It also has all of them but the relay lock another one, so that each spends its own budget to finish it.
 func floodRelays(m *member) {
-	var batch *evidence.Batch
-	m.runPeriodically(250*time.Millisecond, func(int) {
-		head := m.getHead(m.self)
-		if head.Incarnation == 0 {
-			return
-		}
-		if batch == nil || batch.Opening != head.Opening {
-			batch = m.signBatch(head, head.LastSequence+uint64(m.roster.Limits.WindowBytes/2), make([]byte, evidence.MaxBodySize), m.getTime())
+	const stepsPerLock = 4
+	body, getRelay, stepCount := make([]byte, evidence.MaxBodySize), followRelay(m), 0
+	var batch evidence.Entry
+	takeOverChain(m, 250*time.Millisecond, func(c *ownChain, head evidence.Head) {
+		if batch == nil {
+			batch = c.getBatch(head, uint64(m.roster.Limits.WindowBytes/2), body)
 		}
 		m.sendMessage(&wire.Submit{Entries: []evidence.Entry{batch}}, m.honest...)
+		if stepCount++; stepCount%stepsPerLock != 1 {
+			return
+		}
+		if locks := m.echoSubjects(m.honest, head, c.getBatch(head, 1, body)); locks != nil {
+			m.pushChain(locks, m.listHonestPeersWithout(getRelay())...)
+			m.actionCount.Add(1)
+		}
 	})
 }

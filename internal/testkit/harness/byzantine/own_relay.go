@@ -1,6 +1,7 @@
 package byzantine
 
 import (
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -65,7 +66,8 @@ func (r *ownRelay) echoChains(round evidence.Time, chains [][]*evidence.Link, re
 		return locks, nil
 	}
 	for _, links := range chains {
-		if links = slices.DeleteFunc(slices.Clone(links), func(link *evidence.Link) bool { return !r.isEchoed(link, certificate) }); len(links) > 0 {
+		links = slices.DeleteFunc(slices.Clone(links), func(link *evidence.Link) bool { return !r.isEchoed(link, certificate) })
+		if len(links) > 0 {
 			locks[links[0].Ready.Sender] = attachCertificate(links, certificate)
 		}
 	}
@@ -116,9 +118,7 @@ func repeatEchoes(m *member) {
 			return
 		}
 		m.sendMessage(&wire.Certificate{Certificate: certificate}, m.peers...)
-		for sender, links := range added {
-			locked[sender] = links
-		}
+		maps.Copy(locked, added)
 		if slices.ContainsFunc(repetitions, func(item wire.Repetition) bool { return m.roster.Certifies(certificate, item.Ready) }) {
 			m.actionCount.Add(1)
 		}

@@ -191,17 +191,16 @@ func (m *member) confirmChain(peers []int, locks []evidence.Delivery) []evidence
 }
 
 func (m *member) buildConfirmation(lock evidence.Delivery) wire.Confirmation {
-	return wire.Confirmation{Sender: lock.Ready.Sender, Ready: lock.Ready.Digest, Round: m.roster.ComputeRound(&lock.Certificate.BlockHeader)}
+	round := m.roster.ComputeRound(&lock.Certificate.BlockHeader)
+	return wire.Confirmation{Sender: lock.Ready.Sender, Ready: lock.Ready.Digest, Round: round}
 }
 
-// deliverChain has peers confirm and deliver locks, as far as their votes allow, and reports whether it has succeeded.
-func (m *member) deliverChain(peers []int, locks []evidence.Delivery) bool {
-	confirmed := m.confirmChain(peers, locks)
-	if confirmed != nil {
+// deliverChain has peers confirm and deliver locks, as far as their votes allow.
+func (m *member) deliverChain(peers []int, locks []evidence.Delivery) {
+	if confirmed := m.confirmChain(peers, locks); confirmed != nil {
 		m.pushChain(confirmed, peers...)
 		m.pushChain(confirmed, m.self)
 	}
-	return confirmed != nil
 }
 
 // pushChain sends links, of which the last has a certificate of either phase, to peers. The member's own index stands for its node.

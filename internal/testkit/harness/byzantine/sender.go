@@ -66,9 +66,9 @@ func backdateBatches(m *member) {
 	})
 }
 
-// floodEntries starts broadcasts that never finish. Each step sends the honest members a large batch, which every
-// second time they can echo, and many small items: inside the window, at its edge, and far beyond it. A new
-// opening entry now and then makes the node reopen, which gives it an empty window to fill.
+// floodEntries starts broadcasts that never finish. Each step sends the honest members a large batch and many small
+// items: inside the window, at its edge, and far beyond it. Every second large batch reaches their disks as a
+// lock. A new opening entry now and then makes the node reopen, which gives it an empty window to fill.
 func floodEntries(m *member) {
 	const (
 		interval         = 250 * time.Millisecond
@@ -96,7 +96,9 @@ func floodEntries(m *member) {
 			entries = append(entries, m.signBatch(head, head.LastSequence+1+offset, body, m.getTime()))
 			items.Proposed = append(items.Proposed, m.buildChain(parent, round, entries[len(entries)-1])...)
 		}
-		addBatch(uint64(count%2*(count%insideWindowSpan)), make([]byte, largeBodySize))
+		if count%2 == 1 {
+			addBatch(uint64(count%insideWindowSpan), make([]byte, largeBodySize))
+		}
 		addBatch(uint64(m.roster.Limits.WindowBytes)-1, conflictingBody)
 		addBatch(uint64(m.roster.Limits.WindowBytes), conflictingBody)
 		for range farFutureCount {
@@ -106,5 +108,21 @@ func floodEntries(m *member) {
 		}
 		m.sendMessage(m.buildBlock(round, items), m.honest...)
 		m.sendMessage(&wire.Submit{Entries: entries}, m.pickHonestPeer())
+		if count%2 == 0 {
+			go m.lockAndOutrank(make([]byte, largeBodySize))
+		}
 	})
+}
+
+// lockAndOutrank has the honest members lock a batch with body, and then deliver a short one in its place.
+func (m *member) lockAndOutrank(body []byte) {
+	head := m.getHead(m.self)
+	locks := m.echoSubjects(m.honest, head, m.signBatch(head, head.LastSequence+1, body, m.getTime()))
+	if locks == nil {
+		return
+	}
+	if rival := m.echoSubjects(m.honest, head, m.signBatch(head, head.LastSequence+1, conflictingBody, m.getTime())); rival != nil {
+		m.pushChain(locks, m.honest...)
+		m.deliverChain(m.honest, rival)
+	}
 }

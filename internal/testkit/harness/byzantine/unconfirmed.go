@@ -15,16 +15,11 @@ import (
 func certifyWithoutConfirmation(m *member) {
 	const interval = 150 * time.Millisecond
 	var (
-		// relay got the node's last vote.
-		relay          atomic.Int64
 		locks          []evidence.Delivery
 		hasEquivocated bool
 	)
-	relay.Store(int64(m.honest[0]))
-	filterSent(m, func(peer int, _ *wire.Vote) bool {
-		relay.Store(int64(peer))
-		return false
-	})
+	getRelay := followRelay(m)
+	m.outgoing = append(m.outgoing, dropKinds(m.peers, wire.KindVote))
 	takeOverChain(m, interval, func(c *ownChain, head evidence.Head) {
 		// The first links of a window follow each other without a pause.
 		for isFirst := locks == nil; ; {
@@ -47,7 +42,20 @@ func certifyWithoutConfirmation(m *member) {
 			m.sendMessage(&wire.Comparison{Entries: []evidence.Entry{first.StripPayload(), second.StripPayload()}}, m.honest...)
 			hasEquivocated = true
 		}
-		m.pushChain(locks[len(locks)-1:], int(relay.Load()))
+		m.pushChain(locks[len(locks)-1:], getRelay())
 		m.actionCount.Add(1)
 	})
+}
+
+// followRelay returns a function that returns the member which has got the node's last vote.
+func followRelay(m *member) (getRelay func() int) {
+	var relay atomic.Int64
+	relay.Store(int64(m.honest[0]))
+	m.outgoing = append(m.outgoing, func(peer int, data []byte) bool {
+		if wire.Kind(data[0]) == wire.KindVote {
+			relay.Store(int64(peer))
+		}
+		return true
+	})
+	return func() int { return int(relay.Load()) }
 }
