@@ -17,6 +17,8 @@ const (
 	sizeClassCount, firstClassSize = 10, 2 << 10
 	// fastByteTime is what one more byte adds to the arrival of a block on links of 1 Gbit/s.
 	fastByteTime = 64 * time.Nanosecond
+	// slowCopyCount is about the number of copies of a block, or of its shards, that a slow uplink sends until f+1 voters hold it.
+	slowCopyCount = 4
 )
 
 // arrivalPredictor chooses the round of a block, so that its stamps end after f+1 voters hold it. If they end
@@ -60,7 +62,7 @@ func (b *blockArrivals) computeDelay(roster *evidence.Roster) (delay time.Durati
 // predictDelay allows for all recent blocks of a similar size but the slowest. It discounts a stall, unless the last two were slow.
 func (p *arrivalPredictor) predictDelay(size int64) time.Duration {
 	member, window, ownClass := p.member, p.member.Roster.Limits.StampWindow, getSizeClass(size)
-	byteTime := max(fastByteTime, member.SpreadTime/wire.ProbePaddingSize)
+	byteTime := max(fastByteTime, slowCopyCount*member.GetLinks().GetMeasuredByteTime())
 	for sizeClass := ownClass; sizeClass >= 0; sizeClass-- {
 		samples := p.delays[sizeClass]
 		if len(samples) == 0 {

@@ -128,10 +128,12 @@ func (r *Relay) HandleLocked(link *evidence.Link, certificate *evidence.Certific
 	queued := &r.queue.senders[link.Ready.Sender]
 	if certificate.Relay == r.member.Self {
 		r.QueueLinkConfirmation(link.Ready.Sender, max(queued.stepHeight, link.Ready.Height))
-		queued.needsRepetition = false
+		queued.needsRepetition, queued.hasForeignLock = false, false
 	} else if r.isGroupRelay {
-		r.QueueConfirmation(link.Ready.Sender)
-		queued.hasForeignLock = true
+		// A step for this lock would compete with a fresh link in flight, whose outcome queues one.
+		if queued.hasForeignLock = true; !r.hasOpenProposal(link.Ready.Sender) {
+			r.QueueConfirmation(link.Ready.Sender)
+		}
 	}
 }
 
@@ -269,6 +271,15 @@ func (r *Relay) iterateOpenItems(yield func(sender int, isFresh bool) bool) {
 func (r *Relay) hasOpenItem(sender int) bool {
 	for open := range r.iterateOpenItems {
 		if open == sender {
+			return true
+		}
+	}
+	return false
+}
+
+func (r *Relay) hasOpenProposal(sender int) bool {
+	for open, isFresh := range r.iterateOpenItems {
+		if open == sender && isFresh {
 			return true
 		}
 	}

@@ -14,6 +14,9 @@ func (r *Relay) retryFailedItems(closed *tally) {
 	entries, isMissed := map[int][]evidence.Entry{}, false
 	for index, item := range closed.items {
 		queued, isFresh := &r.queue.senders[item.sender], index < len(closed.block.Proposed)
+		if isFresh && queued.hasForeignLock && r.isGroupRelay {
+			r.QueueConfirmation(item.sender)
+		}
 		if item.isCertified || !r.isItemOutstanding(closed, index) {
 			continue
 		}
@@ -37,7 +40,8 @@ func (r *Relay) retryFailedItems(closed *tally) {
 		r.arrivals.recordMiss(closed)
 	}
 	for _, sender := range rejectedSenders {
-		if !r.queue.tryAddLinks(sender, r.ports.Chains.GetCertified(sender)) {
+		// A block without a quorum shows no missing lock, and the network may be the cause.
+		if closed.quorumAt != 0 && !r.queue.tryAddLinks(sender, r.ports.Chains.GetCertified(sender)) {
 			r.postponeConfirmation(sender)
 			continue
 		}

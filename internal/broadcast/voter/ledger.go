@@ -172,8 +172,7 @@ func (l *Ledger) lockChain(links []*evidence.Link, certificate *evidence.Certifi
 	case len(added) > 0 && !l.admitsLocks(stream, sharedCount, added):
 		return false
 	case hasRival:
-		member := l.state.member
-		stream.nextEchoAt = member.Now.Counter + member.GetStepTimeout()
+		stream.recordReplacement(l.state.member, added[0].Ready.Height)
 	}
 	count := l.replaceLocks(stream, sharedCount, added)
 	stream.raiseRound(count, certificate, round)

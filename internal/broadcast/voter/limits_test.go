@@ -155,9 +155,10 @@ func TestRestampsOfTheRelayAreLimited(t *testing.T) {
 	roletest.RequireBetween(t, "restamp count after a delivery", countRestamps(roletest.Relay), restampBurst, restampBurst+2)
 }
 
-func TestEchoesPauseAfterTheReplacementOfALock(t *testing.T) {
+func TestEchoesPauseAfterTheSecondReplacementOfALock(t *testing.T) {
 	node, root := startNode(t)
 	node.lock(node.buildLink(root))
+	node.requireEcho(node.buildLink(node.lock(node.buildLink(root))), true)
 	rival := node.lock(node.buildLink(root))
 	node.requireEcho(node.buildLink(rival), false)
 	node.requireRepetition(roletest.Relay, node.startRound(), rival, false)

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/hillcrest-clearing/quorate/evidence"
+	"github.com/hillcrest-clearing/quorate/internal/broadcast/local"
 	"github.com/hillcrest-clearing/quorate/internal/wire"
 )
 
@@ -25,8 +26,9 @@ type stream struct {
 	locks      []evidence.Delivery
 	lockStates []lockState
 	echoes     echoes
-	// nextEchoAt follows the last replacement of a lock by one RelayTimeout.
-	nextEchoAt time.Duration
+	// replacedHeight is the greatest height at which a lock was replaced. nextEchoAt follows the last further replacement by one timeout.
+	replacedHeight uint64
+	nextEchoAt     time.Duration
 }
 
 type lockState struct {
@@ -36,6 +38,14 @@ type lockState struct {
 	lockedBy           evidence.Time
 	lockedAt           time.Duration
 	confirmationDigest evidence.Digest
+}
+
+// recordReplacement pauses the echoes, except after the first replacement at the undelivered heights. Any change of relay can cause that.
+func (s *stream) recordReplacement(member *local.Member, height uint64) {
+	if s.replacedHeight > s.delivered.Height {
+		s.nextEchoAt = member.Now.Counter + member.GetStepTimeout()
+	}
+	s.replacedHeight = max(s.replacedHeight, height)
 }
 
 // getHead returns the end of the chain with the first lockCount locks.
