@@ -65,12 +65,12 @@ func (p *arrivalPredictor) predictDelay(size int64) time.Duration {
 	byteTime := max(fastByteTime, slowCopyCount*member.GetLinks().GetMeasuredByteTime())
 	for sizeClass := ownClass; sizeClass >= 0; sizeClass-- {
 		samples := p.delays[sizeClass]
-		if len(samples) == 0 {
+		if len(samples) < 2 {
 			continue
 		}
 		sorted := slices.Sorted(slices.Values(samples))
-		delay := min(sorted[max(len(sorted)-2, (len(sorted)-1)/2)], 2*sorted[(len(sorted)-1)/2]+window)
-		if delay = max(delay, slices.Min(samples[max(0, len(samples)-2):])); sizeClass < ownClass {
+		delay := min(sorted[len(sorted)-2], 2*sorted[(len(sorted)-1)/2]+window)
+		if delay = max(delay, slices.Min(samples[len(samples)-2:])); sizeClass < ownClass {
 			delay += time.Duration(size-firstClassSize<<sizeClass/2) * byteTime
 		}
 		return delay + window/4
