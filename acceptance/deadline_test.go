@@ -87,13 +87,19 @@ func TestDeadlineThatPassesInAnOutageDropsTheBulletin(t *testing.T) {
 		haltResult := sender.startPublish(t, halt)
 		plainResult := sender.startPublish(t, object{"id": "plain", "body": "x"})
 		interrupt(sender)
-		if len(haltResult) > 0 && name == "partition" {
+		isAnsweredInOutage := len(haltResult) > 0
+		if isAnsweredInOutage && name == "partition" { // A standby could have delivered the id.
 			checkProblem(t, <-haltResult, http.StatusServiceUnavailable, "no_quorum", "time_unavailable", "catching_up")
 		}
 		sender.link.isStalled.Store(false)
 		signalNodes(syscall.SIGCONT, sender)
 
 		checkEqual(t, "outcome of halt", sender.waitForOutcome(t, "halt"), outcome{State: "dropped"})
+		if !isAnsweredInOutage && (name == "partition" || name == "pause") {
+			if result := <-haltResult; !result.isRefusal() {
+				checkProblem(t, result, http.StatusGone, "expired")
+			}
+		}
 		checkEqual(t, "outcome of first", sender.waitForOutcome(t, "first"), outcome{"delivered", &first})
 		checkProblem(t, sender.sendUntilAccepted(t, "/v1/bulletins", encodeJSON(halt)), http.StatusGone, "expired")
 		if result := <-plainResult; (name == "partition" || name == "pause") && !result.isRefusal() {

@@ -44,6 +44,22 @@ func (c Chain) advanceHead(head evidence.Head) Chain {
 	return Chain{Head: head, Locks: c.Locks[head.Height-c.Head.Height:]}
 }
 
+// stripLocks returns c without payloads, and with only the round of each certificate.
+func (c Chain) stripLocks() Chain {
+	stripped := Chain{Head: c.Head}
+	for _, lock := range c.Locks {
+		lock.Link = &evidence.Link{Ready: lock.Ready, Subject: lock.Subject}
+		if batch := lock.GetBatch(); batch != nil {
+			lock.Subject = batch.StripPayload()
+		}
+		if lock.Certificate != nil {
+			lock.Certificate = &evidence.Certificate{BlockHeader: evidence.BlockHeader{Expiry: lock.Certificate.Expiry}}
+		}
+		stripped.Locks = append(stripped.Locks, lock)
+	}
+	return stripped
+}
+
 // getPosition requires c.Head.Height <= height <= c.getTip().Height.
 func (c Chain) getPosition(height uint64) evidence.Position {
 	if height == c.Head.Height {

@@ -21,6 +21,7 @@ type senderLocks struct {
 	// Chain has the locks of the seal, merged with those of the peers.
 	Chain
 	// sealed has only the former, with their rounds of that time: a later round would let liars fail a ballot by revealing it.
+	// It is stripped, so that an outranked chain leaves the memory.
 	sealed Chain
 	// sealedHeight is that up to which no chain has outranked sealed. Head.Height <= sealedHeight <= sealed.getTip().Height.
 	sealedHeight uint64
@@ -34,7 +35,7 @@ type senderLocks struct {
 func (c *Closer) updateChains(chains []Chain) {
 	if c.senders == nil {
 		for _, sealed := range chains {
-			c.senders = append(c.senders, senderLocks{Chain: sealed, sealed: sealed, sealedHeight: sealed.getTip().Height})
+			c.senders = append(c.senders, senderLocks{Chain: sealed, sealed: sealed.stripLocks(), sealedHeight: sealed.getTip().Height})
 		}
 		// The rejoin has restored the certificate of every commit that an earlier start may have signed.
 		c.lockedBallot = c.report.GetBallot()

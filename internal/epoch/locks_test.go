@@ -7,6 +7,7 @@ import (
 	"strings"
 	"testing"
 	"time"
+	"weak"
 
 	"github.com/hillcrest-clearing/quorate/evidence"
 	"github.com/hillcrest-clearing/quorate/internal/broadcast/chain"
@@ -249,4 +250,20 @@ func TestStatusesOfFaultyMembersTakeLittleMemoryDuringAClosing(t *testing.T) {
 		t.Error("a status with more tips than senders is decoded, expected an error")
 	}
 	runtime.KeepAlive(closer)
+}
+
+func TestOutrankedLocksOfTheSealLeaveTheMemory(t *testing.T) {
+	s := newSimulation(t, 0, 4, 0)
+	holder, group := s.processes[0], s.epoch.Group
+	if err := holder.ProposeSuccessor(s.getNow(), s.successors[0]); err != nil {
+		t.Fatal(err)
+	}
+	sealed := extendLocks(group, s.links[:1], 2)
+	payload, certificate := weak.Make(&sealed[1].GetBatch().Payload[0]), weak.Make(sealed[1].Certificate)
+	holder.Tick(s.getNow(), s.listChains(sealed))
+	s.sendLocks(s.processes[1], holder, extendLocks(group, s.links[:1], 3))
+	if runtime.GC(); payload.Value() != nil || certificate.Value() != nil {
+		t.Error("the member retains the payload or the certificate of an outranked lock, expected neither")
+	}
+	runtime.KeepAlive(holder)
 }

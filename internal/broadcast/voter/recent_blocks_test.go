@@ -32,6 +32,8 @@ func TestCertificatesAboveAGapApplyOnceTheGapCloses(t *testing.T) {
 		node.ledger.HandleBlock(block, true)
 		node.handleCertificate(node.certifyBlock(block))
 	}
+	// Each pass over a chain allocates, so the count bounds the passes of a replay.
+	roletest.RequireBetween(t, "allocation count", int(testing.AllocsPerRun(10, node.ledger.replayBlocks)), 0, 3*chain.MaxLength)
 	node.requireHeights(1, 1)
 	node.lock(missed)
 	node.requireHeights(100, 99)

@@ -2,8 +2,10 @@ package sim
 
 import (
 	"fmt"
+	"runtime"
 	"testing"
 
+	"github.com/hillcrest-clearing/quorate/evidence"
 	"github.com/hillcrest-clearing/quorate/internal/testkit/knownbug"
 	"github.com/hillcrest-clearing/quorate/internal/testkit/testheap"
 	"github.com/hillcrest-clearing/quorate/internal/wire"
@@ -28,4 +30,41 @@ func TestUnconfirmedLinksOfALargeGroupFitTheMemoryLimit(t *testing.T) {
 		}
 	}
 	knownbug.ExpectFailure(t, "K25", violation)
+}
+
+// lockLargestChain has the node lock linkCount links of sender: a window of batches, and then opening entries. Each has a full certificate.
+func (n *storedNode) lockLargestChain(sender, linkCount int) {
+	var locks []evidence.Delivery
+	for _, link := range n.signAbandonedChain(sender)[:linkCount] {
+		locks = append(locks, n.buildFullLock(link))
+	}
+	n.commitMessage(otherMember, &wire.Supply{Locks: locks})
+	if actual := n.engine.GetStreamStatus(sender).LockCount; actual != linkCount {
+		n.t.Fatalf("sender %d has %d locks, expected %d", sender, actual, linkCount)
+	}
+}
+
+// The faulty senders leave their largest chains unconfirmed. The node then lags, and gets a window of each honest sender as locks.
+func TestLocksOfTheReferenceGroupFitTheMemoryLimit(t *testing.T) {
+	const maxSize = 256 << 20
+	node := &storedNode{certificateNode: newCertificateNode(t, referenceMemberCount)}
+	initialSize, nonce := testheap.MeasureSize(), node.startFromDirectory(t.TempDir())
+	for _, peer := range node.ranking {
+		node.answer(peer, nonce, wire.Summary{})
+	}
+	for _, sender := range node.ranking[:node.GetFaultBound()] {
+		node.lockLargestChain(sender, windowLinkCount-1)
+	}
+	size := testheap.MeasureSize() - initialSize
+	if t.Logf("the node retains %d MiB for the faulty senders", size>>20); size > maxSize/2 {
+		t.Errorf("the node retains %d bytes for the faulty senders, expected at most %d", size, maxSize/2)
+	}
+	for _, sender := range node.ranking[node.GetFaultBound():] {
+		node.lockLargestChain(sender, windowLinkCount/2)
+	}
+	size = testheap.MeasureSize() - initialSize
+	if t.Logf("the node retains %d MiB for all senders", size>>20); size > maxSize {
+		t.Errorf("the node retains %d bytes for all senders, expected at most %d", size, maxSize)
+	}
+	runtime.KeepAlive(node)
 }
