@@ -27,3 +27,7 @@ So a node must accept these links, and only offloading can bound their memory. T
 
 **Two phases.** No link is confirmed implicitly, so a node refuses locks beyond one window of a sender (`TestLocksTakeAtMostOneWindowForEachSender`). The rule above and its remainder
 apply only to a three-phase epoch, from the upgrade until its closing.
+
+One window still adds up. At 61 members, with a certificate of the greatest size on each link, 20 faulty senders take 96 MiB, and a window of 38 more senders at a lagging node makes 221 MiB
+(`TestLocksOfTheReferenceGroupFitTheMemoryLimit`). The common limit of 16 MiB ended with the ready locks. It never covered certified links, which today's locks correspond to.
+A sealed member could hold three chains of a sender, and now keeps only the digests and rounds of the one of its seal.

@@ -22,7 +22,9 @@ so votes are never paused, and it drains once the faulty bursts are spent. Repli
 | A message is priced only after its verification, so each faulty peer gets one of any price | `TestFirstMessagesOfAFloodStayWithinOneCore` in `admission` | 213 s of processor time at 1,000 members, by the prices. |
 | Certified links stay in memory until their confirmation | `TestUnconfirmedLinksOfALargeGroupFitTheMemoryLimit` in `sim` | 28 of the 100 faulty senders of 301 fill 256 MiB, with the largest certificates and no finisher running. A common limit [failed](bug-F177-unconfirmed-runs-stay-in-memory.md). |
 
-`TestAbandonedLocksShareOneMemoryLimit` with `-lock-member-count` now measures 132 MiB at 301 members and 301 MiB at 1,000, above its own limits. The docs said 216 MiB.
+With two phases, 56 faulty senders of 301 fill 256 MiB, and `TestAbandonedLinksShareOneMemoryLimit` measures 104 MiB at 301 members and 376 MiB at 1,000.
+
+With three, that test with `-lock-member-count` measured 132 MiB at 301 members and 301 MiB at 1,000, above its own limits. The docs said 216 MiB.
 By a heap profile at 601 the excess is certificates. It matches the two of each sender's first link, which that test leaves unconfirmed. The other items of the list were not reproduced.
 
 **Attempt on the first item, undone.** The messages with over `2n` signatures shared a semaphore, taken for each batch of 256. At 301 members, 101 submissions of a whole chain (12,928 signatures each)
