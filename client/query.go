@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"iter"
 	"net/url"
+	"strconv"
+	"strings"
 
 	"github.com/hillcrest-clearing/quorate/evidence"
 )
@@ -12,20 +14,47 @@ import (
 // MaxPageSize is the largest number of records in a page.
 const MaxPageSize = 1000
 
+// Order is that of a query's result. The zero value is the node's delivery order.
+type Order string
+
+// Time order is by Interval.Latest, then Sender, then Sequence. It is the same at every node.
+const (
+	OrderTime           Order = "time"
+	OrderTimeDescending Order = "time_desc"
+)
+
 // Query selects records. A zero field matches all.
 type Query struct {
 	Sender, ID, Topic string
+	// Topics and TopicPrefix add to Topic: a record's topic must be one of them, or start with the prefix.
+	Topics      []string
+	TopicPrefix string
+	// Key matches the header named evidence.KeyHeader.
+	Key string
+	// Ref matches the records that have it among their Refs.
+	Ref   evidence.Ref
+	Order Order
+	// LatestPerKey returns, of the matching records that have a key, only the last in time order for each key. It implies a time order.
+	LatestPerKey bool
+	// AsOf makes LatestPerKey ignore the records whose interval ends later.
+	AsOf *evidence.Time
 	// FromTime and ToTime match the records whose interval intersects [FromTime, ToTime].
 	FromTime, ToTime *evidence.Time
 	// PageSize bounds the records of one page. Zero selects the node's default.
 	PageSize int
 }
 
-// Page is a part of a query's result, in the node's delivery order.
+// Page is a part of a query's result.
 type Page struct {
 	Records []evidence.Record `json:"bulletins"`
 	// NextPageToken is empty on the last page.
 	NextPageToken string `json:"next_page_token"`
+	// OverlappingKeys are those of Records whose previous record has an overlapping interval, so the times do not say which
+	// was published last. Only Query.LatestPerKey sets them.
+	OverlappingKeys []string `json:"overlapping_keys,omitempty"`
+	// Position is where a subscription with the same filters continues after the whole result, at any node. It is nil in
+	// delivery order, with Query.AsOf or Query.ToTime, and if the node has omitted bulletins that it has not fetched.
+	Position *Position `json:"position,omitzero"`
 	// Completeness of the last page holds for the whole result.
 	Completeness
 }
@@ -64,7 +93,14 @@ func (c *Client) GetPage(ctx context.Context, query Query, pageToken string) (*P
 	parameters := c.newReadParameters()
 	setParameter(parameters, "sender", query.Sender)
 	setParameter(parameters, "id", query.ID)
-	setParameter(parameters, "topic", query.Topic)
+	setTopics(parameters, query.Topic, query.Topics, query.TopicPrefix)
+	setParameter(parameters, "key", query.Key)
+	if query.Ref != (evidence.Ref{}) {
+		parameters.Set("ref", fmt.Sprintf("%s:%d", query.Ref.Sender, query.Ref.Sequence))
+	}
+	setParameter(parameters, "order", query.Order)
+	setParameter(parameters, "latest_per_key", query.LatestPerKey)
+	setParameter(parameters, "as_of", query.AsOf)
 	setParameter(parameters, "from_time", query.FromTime)
 	setParameter(parameters, "to_time", query.ToTime)
 	setParameter(parameters, "limit", query.PageSize)
@@ -108,6 +144,24 @@ func (c *Client) QueryRecords(ctx context.Context, query Query) iter.Seq2[*evide
 			}
 		}
 	}
+}
+
+// ParseRef parses SENDER:SEQUENCE.
+func ParseRef(text string) (evidence.Ref, error) {
+	sender, number, _ := strings.Cut(text, ":")
+	sequence, err := strconv.ParseUint(number, 10, 64)
+	if err != nil || sender == "" || sequence == 0 || sequence > evidence.MaxSequence {
+		return evidence.Ref{}, fmt.Errorf("%.100q is not SENDER:SEQUENCE, such as node-0:42", text)
+	}
+	return evidence.Ref{Sender: sender, Sequence: sequence}, nil
+}
+
+func setTopics(parameters url.Values, topic string, topics []string, prefix string) {
+	setParameter(parameters, "topic", topic)
+	for _, other := range topics {
+		parameters.Add("topic", other)
+	}
+	setParameter(parameters, "topic_prefix", prefix)
 }
 
 func formatRecordPath(sender string, sequence uint64) string {

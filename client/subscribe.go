@@ -17,20 +17,28 @@ import (
 
 const streamBufferSize = 256 << 10
 
-// ErrSequenceGap reports a *LossError, or that a node skipped a sequence of a stream without a topic filter.
+// ErrSequenceGap reports a *LossError, or that a node skipped a sequence of a stream with no filter but Sender.
 var ErrSequenceGap = errors.New("stream has a sequence gap")
 
 var errNotCaughtUp = errors.New("the node has not caught up with its peers, so it cannot tell which bulletins are new")
 
 // SubscribeOptions selects the records of a subscription. The zero value selects all, from the start.
 type SubscribeOptions struct {
-	// Sender and Topic are filters.
-	Sender, Topic string
-	// Position is where to resume, as Subscription.GetPosition returned it under the same filters.
+	// The filters are as in Query. With FromTime, the subscription starts at the intervals that end at or after that time.
+	Sender, Topic    string
+	Topics           []string
+	TopicPrefix, Key string
+	FromTime         *evidence.Time
+	// Position is where to resume, as Subscription.GetPosition or a Page gave it under the same filters.
 	Position Position
 	// FromNow skips the records that are already delivered. It applies only if Position is zero.
 	// Subscribe then waits until the node has caught up after its start, since it cannot tell which those are before.
 	FromNow bool
+}
+
+// omitsSequences reports whether the filters can select a sender's record without selecting the previous one.
+func (o *SubscribeOptions) omitsSequences() bool {
+	return o.Topic != "" || len(o.Topics) > 0 || o.TopicPrefix != "" || o.Key != "" || o.FromTime != nil
 }
 
 // Progress is the content of a stream's progress line.
@@ -212,7 +220,7 @@ func (s *Subscription) applyLine(line *streamLine) (event Event, isNew bool, err
 		if record.Sequence <= previous {
 			return Event{}, false, nil
 		}
-		if s.options.Topic == "" && record.Sequence != previous+1 {
+		if !s.options.omitsSequences() && record.Sequence != previous+1 {
 			return Event{}, false, fmt.Errorf("%w: %s sequence %d follows %d", ErrSequenceGap, record.Sender, record.Sequence, previous)
 		}
 		position.After[record.Sender] = record.Sequence
@@ -227,7 +235,9 @@ func (s *Subscription) openConnection() error {
 	position := &s.options.Position
 	parameters := url.Values{}
 	setParameter(parameters, "sender", s.options.Sender)
-	setParameter(parameters, "topic", s.options.Topic)
+	setTopics(parameters, s.options.Topic, s.options.Topics, s.options.TopicPrefix)
+	setParameter(parameters, "key", s.options.Key)
+	setParameter(parameters, "from_time", s.options.FromTime)
 	setParameter(parameters, "cursor", position.Cursor)
 	setParameter(parameters, "after", position.After.String())
 	setParameter(parameters, "cluster", position.Cluster)

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/hillcrest-clearing/quorate/client"
+	"github.com/hillcrest-clearing/quorate/evidence"
 )
 
 const (
@@ -18,8 +19,8 @@ const (
 
 // cursorFile is the JSON of --cursor-file. A position is valid only under its filters.
 type cursorFile struct {
-	Sender string `json:"sender,omitempty"`
-	Topic  string `json:"topic,omitempty"`
+	feedFilter
+	FromTime *evidence.Time `json:"from_time,omitzero"`
 	// OutputSize is that of a write-only output file as of the position, when it ended with a whole line.
 	OutputSize int64 `json:"output_size,omitzero"`
 	// TornPipe is the pipeID of an output that may end inside a line.

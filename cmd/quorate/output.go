@@ -48,12 +48,7 @@ func newRecordPrinter(output io.Writer, isJSON bool) recordPrinter {
 // printRecord prints cursor only in JSON, and only if it is not empty.
 func (p recordPrinter) printRecord(record *evidence.Record, cursor string) error {
 	if !p.isJSON {
-		topic := ""
-		if record.Topic != "" {
-			topic = "[" + terminal.Escape(record.Topic) + "] "
-		}
-		return p.writeLine(fmt.Appendf(p.AvailableBuffer(), "%s %d  %s +%s  %s%s\n", terminal.Escape(record.Sender), record.Sequence,
-			record.Interval.Earliest, formatWidth(record.Interval), topic, formatPreview(record.Body)))
+		return p.writeLine(appendRecordText(p.AvailableBuffer(), record))
 	}
 	line := record.AppendJSONMembers(append(p.AvailableBuffer(), '{'))
 	if cursor != "" {
@@ -61,6 +56,28 @@ func (p recordPrinter) printRecord(record *evidence.Record, cursor string) error
 		line = jsonline.Escape(quoted, len(line))
 	}
 	return p.writeLine(append(line, "}\n"...))
+}
+
+// printKeyState prints the last record of a key, and whether the interval of the previous one overlaps its own.
+func (p recordPrinter) printKeyState(record *evidence.Record, overlapsPrevious bool) error {
+	if p.isJSON {
+		line := record.AppendJSONMembers(append(p.AvailableBuffer(), '{'))
+		return p.writeLine(fmt.Appendf(line, `,"overlaps_previous":%t}`+"\n", overlapsPrevious))
+	}
+	line := append(p.AvailableBuffer(), terminal.Escape(record.GetKey())...)
+	if overlapsPrevious {
+		line = append(line, " (overlaps the previous bulletin)"...)
+	}
+	return p.writeLine(appendRecordText(append(line, "  "...), record))
+}
+
+func appendRecordText(buffer []byte, record *evidence.Record) []byte {
+	topic := ""
+	if record.Topic != "" {
+		topic = "[" + terminal.Escape(record.Topic) + "] "
+	}
+	return fmt.Appendf(buffer, "%s %d  %s +%s  %s%s\n", terminal.Escape(record.Sender), record.Sequence,
+		record.Interval.Earliest, formatWidth(record.Interval), topic, formatPreview(record.Body))
 }
 
 func (p recordPrinter) writeLine(line []byte) error {

@@ -29,6 +29,8 @@ type subscribeCommand struct {
 	connection
 	command                 *cobra.Command
 	options                 client.SubscribeOptions
+	filter                  feedFilter
+	timeRange               timeRangeFlags
 	from, after, cursorPath string
 	outputPath, execCommand string
 	allowsLoss, skipsGaps   bool
@@ -52,18 +54,19 @@ cluster. It passes a bulletin once that is synced to a file (--output, or a redi
 once the command of --exec has exited with 0. A crash can repeat the last ones, and loses none.`,
 		Example: `  quorate subscribe --config node-0/config.toml
   quorate subscribe --from now --topic halt
+  quorate subscribe --from-time -1h --topic-prefix halt. --key XYZ
   quorate subscribe --json --cursor-file feed.cursor --output feed.jsonl
   quorate subscribe --topic halt --cursor-file halts.cursor --exec ./apply-halt`,
 		Args: cobra.NoArgs,
 	}}
 	flags := s.command.Flags()
-	flags.StringVar(&s.options.Sender, "sender", "", "only bulletins of `MEMBER`")
-	flags.StringVar(&s.options.Topic, "topic", "", "only bulletins with `TOPIC`")
+	s.filter.addFlags(s.command)
 	flags.StringVar(&s.from, "from", "start", "`POSITION` to begin at: start or now")
+	flags.StringVar(&s.timeRange.from, "from-time", "", "begin with the intervals that end at or after `TIME`, as in query")
 	flags.StringVar(&s.after, "after", "", "begin after `SENDER:SEQUENCE,...`; other senders begin at 1")
 	flags.StringVar(&s.options.Position.Cursor, "cursor", "", "begin after the `CURSOR` of a JSON line")
 	flags.StringVar(&s.cursorPath, "cursor-file", "",
-		"save the position in `FILE`; if it exists, it overrides --from, --after and --cursor")
+		"save the position in `FILE`; if it exists, it overrides --from, --from-time, --after and --cursor")
 	flags.Uint64Var(&s.maxCount, "count", 0, "exit after `N` bulletins")
 	flags.StringVar(&s.outputPath, "output", "", "append the lines to `FILE`")
 	flags.StringVar(&s.execCommand, "exec", "", "run the shell `COMMAND` for each bulletin, with its JSON line as standard input")
@@ -73,6 +76,7 @@ once the command of --exec has exited with 0. A crash can repeat the last ones, 
 	flags.BoolVar(&s.skipsGaps, "skip-gaps", false,
 		"with --cursor-file or --exec, continue where a restore of the group may have lost bulletins")
 	s.command.MarkFlagsMutuallyExclusive("from", "after", "cursor")
+	s.command.MarkFlagsMutuallyExclusive("from", "from-time")
 	s.command.MarkFlagsMutuallyExclusive("output", "exec")
 	s.bindCommand(s.command, s.runSubscribe)
 	return s.command
@@ -81,6 +85,12 @@ once the command of --exec has exited with 0. A crash can repeat the last ones, 
 func (s *subscribeCommand) runSubscribe(node *client.Client, _ []string) error {
 	if err := s.resolvePosition(); err != nil {
 		return newUsageError(err)
+	}
+	if s.timeRange.from != "" {
+		var err error
+		if s.options.FromTime, _, err = s.timeRange.resolveTimes(s.command, node); err != nil {
+			return err
+		}
 	}
 	debug.SetGCPercent(subscribeGCPercent)
 	ctx, stop := newSignalContext(s.command)
@@ -105,7 +115,7 @@ func (s *subscribeCommand) runSubscribe(node *client.Client, _ []string) error {
 	printer.Reset(output)
 	output.mayBeTorn = s.tornPipe != "" && s.tornPipe == output.pipeID
 	s.saver = cursorSaver{
-		path: s.cursorPath, output: output, saved: cursorFile{Sender: s.options.Sender, Topic: s.options.Topic, OutputSize: s.outputSize},
+		path: s.cursorPath, output: output, saved: cursorFile{feedFilter: s.filter, FromTime: s.options.FromTime, OutputSize: s.outputSize},
 	}
 	// A file that cannot be written must fail before any output.
 	if err := s.commitOutput(subscription, printer); err != nil {
@@ -134,8 +144,10 @@ func (s *subscribeCommand) runSubscribe(node *client.Client, _ []string) error {
 }
 
 func (s *subscribeCommand) resolvePosition() (err error) {
+	s.filter.sortTopics()
+	s.filter.applyToSubscription(&s.options)
 	if s.options.FromNow = s.from == "now"; s.from != "now" && s.from != "start" {
-		return fmt.Errorf("--from is %q, expected start or now; `quorate query --from-time` selects by time", s.from)
+		return fmt.Errorf("--from is %q, expected start or now; --from-time begins at a time", s.from)
 	}
 	if s.after != "" {
 		if s.options.Position.After, err = client.ParseSequences(s.after); err != nil {
@@ -160,10 +172,10 @@ func (s *subscribeCommand) resolvePosition() (err error) {
 	if json.Unmarshal(text, &saved, json.RejectUnknownMembers(true)) != nil || saved.IsZero() {
 		return fmt.Errorf("--cursor-file %s has %.60q, expected a file that subscribe wrote", s.cursorPath, text)
 	}
-	if saved.Sender != s.options.Sender || saved.Topic != s.options.Topic {
-		return fmt.Errorf("--cursor-file %s belongs to --sender %q --topic %q: use those filters, or another file",
-			s.cursorPath, saved.Sender, saved.Topic)
+	if saved.formatFlags() != s.filter.formatFlags() {
+		return fmt.Errorf("--cursor-file %s belongs to %s: use those filters, or another file", s.cursorPath, saved.formatFlags())
 	}
+	s.options.FromTime, s.timeRange.from = saved.FromTime, ""
 	s.options.Position, s.outputSize, s.tornPipe = saved.Position, saved.OutputSize, saved.TornPipe
 	return nil
 }

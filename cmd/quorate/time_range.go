@@ -16,9 +16,11 @@ const timeRangeHelp = `A TIME is RFC 3339 with an offset (2027-01-06T15:30:00+01
 "now", or a signed duration from the node's trusted time (-90s, -1h30m, -7d). The range
 includes the whole day, minute or second that --to-time names.`
 
-// timeRangeFlags are --from-time and --to-time.
+// timeRangeFlags are --from-time, --to-time and --as-of.
 type timeRangeFlags struct {
-	from, to string
+	from, to, asOf string
+	// resolveTimes sets resolvedAsOf.
+	resolvedAsOf *evidence.Time
 }
 
 func (f *timeRangeFlags) addFlags(command *cobra.Command) {
@@ -30,7 +32,7 @@ func (f *timeRangeFlags) addFlags(command *cobra.Command) {
 // stamped the bulletins, unless the node has no trusted time.
 func (f *timeRangeFlags) resolveTimes(command *cobra.Command, node *client.Client) (from, to *evidence.Time, err error) {
 	now := time.Now()
-	if timearg.IsRelative(f.from) || timearg.IsRelative(f.to) {
+	if timearg.IsRelative(f.from) || timearg.IsRelative(f.to) || timearg.IsRelative(f.asOf) {
 		ctx, cancel := context.WithTimeout(command.Context(), lookupTimeout)
 		defer cancel()
 		switch trusted, err := node.GetTime(ctx); {
@@ -46,6 +48,9 @@ func (f *timeRangeFlags) resolveTimes(command *cobra.Command, node *client.Clien
 		return nil, nil, err
 	}
 	if _, to, err = parseTimeFlag("--to-time", f.to, now); err != nil {
+		return nil, nil, err
+	}
+	if f.resolvedAsOf, _, err = parseTimeFlag("--as-of", f.asOf, now); err != nil {
 		return nil, nil, err
 	}
 	if from != nil && to != nil && *from > *to {

@@ -17,7 +17,7 @@ const (
 
 // lineFormat is what, with a position, determines the lines of a stream.
 type lineFormat struct {
-	sender, topic string
+	filter        string
 	isEventStream bool
 }
 

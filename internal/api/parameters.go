@@ -15,6 +15,7 @@ import (
 	"github.com/hillcrest-clearing/quorate/client"
 	"github.com/hillcrest-clearing/quorate/evidence"
 	"github.com/hillcrest-clearing/quorate/internal/history"
+	"github.com/hillcrest-clearing/quorate/internal/store"
 	"github.com/hillcrest-clearing/quorate/internal/timearg"
 )
 
@@ -43,10 +44,10 @@ func (p *parameters) parseQuery(rawQuery string) (err error) {
 		switch values := p.values[name]; {
 		case !slices.Contains(p.names, name):
 			return newInvalidRequest("parameter %.100q is unknown, expected %s", name, cmp.Or(strings.Join(p.names, ", "), "none"))
-		case len(values) > 1:
+		case len(values) > 1 && name != "topic":
 			return newInvalidRequest("parameter %s appears %d times, expected once", name, len(values))
-		case !utf8.ValidString(values[0]):
-			return newInvalidRequest("parameter %s is %.100q, expected UTF-8", name, values[0])
+		case !utf8.ValidString(strings.Join(values, ",")):
+			return newInvalidRequest("parameter %s is %.100q, expected UTF-8", name, strings.Join(values, ","))
 		}
 	}
 	return nil
@@ -62,11 +63,41 @@ func (p *parameters) readText(name string) string { return p.values.Get(name) }
 
 // readLabel reads an id or a topic.
 func (p *parameters) readLabel(name string) string {
-	text := p.readText(name)
-	if len(text) > evidence.MaxLabelSize {
-		p.recordError(name, text, fmt.Sprintf("at most %d bytes", evidence.MaxLabelSize))
+	return p.checkSize(name, p.readText(name), evidence.MaxLabelSize)
+}
+
+func (p *parameters) checkSize(name, text string, maxSize int) string {
+	if len(text) > maxSize {
+		p.recordError(name, text, fmt.Sprintf("at most %d bytes", maxSize))
 	}
 	return text
+}
+
+// readFilter reads those of a filter's parameters that the endpoint accepts.
+func (p *parameters) readFilter() store.Filter {
+	filter := store.Filter{
+		Sender: p.readSender(), ID: p.readLabel("id"), TopicPrefix: p.readLabel("topic_prefix"),
+		Key: p.checkSize("key", p.readText("key"), evidence.MaxHeadersSize),
+	}
+	for _, topic := range p.values["topic"] {
+		if p.checkSize("topic", topic, evidence.MaxLabelSize) != "" {
+			filter.Topics = append(filter.Topics, topic)
+		}
+	}
+	if count := len(filter.Topics); count > store.MaxTopicCount && p.err == nil {
+		p.err = newInvalidRequest("parameter topic appears %d times, expected at most %d: use topic_prefix", count, store.MaxTopicCount)
+	}
+	if text := p.readText("ref"); text != "" {
+		var err error
+		if filter.Ref, err = client.ParseRef(text); err != nil {
+			p.recordError("ref", text, "SENDER:SEQUENCE, such as node-0:42")
+		}
+		p.findMember("ref", filter.Ref.Sender)
+	}
+	if timeRange, isBounded := p.readTimeRange(); isBounded {
+		filter.Range = &timeRange
+	}
+	return filter
 }
 
 func (p *parameters) readChoice(name string, choices ...string) string {

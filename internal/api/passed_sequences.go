@@ -69,7 +69,7 @@ func readEndSnapshot(ctx context.Context, source *history.History, previous *end
 	return snapshot
 }
 
-// passedTracker tells the subscriber of a topic how far its stream has come. With only the sequences of the matching
+// passedTracker tells the subscriber of a filtered stream how far that has come. With only the sequences of the matching
 // records, a resumed stream would need all bulletins since the last match, which a node's checkpoint may have skipped.
 type passedTracker struct {
 	server *Server

@@ -13,6 +13,7 @@ import (
 	"github.com/hillcrest-clearing/quorate/client"
 	"github.com/hillcrest-clearing/quorate/evidence"
 	"github.com/hillcrest-clearing/quorate/internal/history"
+	"github.com/hillcrest-clearing/quorate/internal/jsonline"
 	"github.com/hillcrest-clearing/quorate/internal/store"
 )
 
@@ -24,7 +25,11 @@ const (
 
 var (
 	lookupParameterNames = []string{"allow_stale"}
-	queryParameterNames  = []string{"sender", "id", "topic", "from_time", "to_time", "limit", "page_token", "allow_stale"}
+	queryParameterNames  = []string{
+		"sender", "id", "topic", "topic_prefix", "key", "ref", "from_time", "to_time", "order", "latest_per_key", "as_of",
+		"limit", "page_token", "allow_stale",
+	}
+	errPartialToken = newInvalidRequest("parameter page_token is of a partial search, expected allow_stale=true with it")
 )
 
 func (s *Server) handleGetRecord(response http.ResponseWriter, request *http.Request, query *parameters) error {
@@ -81,21 +86,21 @@ func newNotDeliveredProblem(sender string, sequence uint64, completeness *client
 
 func (s *Server) handleQuery(response http.ResponseWriter, request *http.Request, query *parameters) error {
 	storeQuery := store.Query{
-		Filter:    store.Filter{Sender: query.readSender(), ID: query.readLabel("id"), Topic: query.readLabel("topic")},
+		Filter:    query.readFilter(),
 		Limit:     int(min(query.readPositiveInteger("limit", defaultPageSize), client.MaxPageSize)),
 		PageToken: query.readText("page_token"),
 	}
-	if timeRange, isBounded := query.readTimeRange(); isBounded {
-		storeQuery.Range = &timeRange
-	}
+	search := query.readSearch(storeQuery.Filter, storeQuery.Limit)
 	if query.readBool("allow_stale"); query.err != nil {
 		return query.err
+	} else if search != nil {
+		return s.serveSearch(request.Context(), response, query, search)
 	}
 	storeQuery.PageToken, storeQuery.SkipsUnfetched = strings.CutSuffix(storeQuery.PageToken, partialSuffix)
 	if query.readBool("allow_stale") {
 		storeQuery.SkipsUnfetched = storeQuery.SkipsUnfetched || s.history.HasUnfetchedBulletins()
 	} else if storeQuery.SkipsUnfetched {
-		return newInvalidRequest("parameter page_token is of a partial search, expected allow_stale=true with it")
+		return errPartialToken
 	}
 	page, err := s.readPage(request.Context(), query, &storeQuery)
 	if err != nil {
@@ -110,21 +115,24 @@ func (s *Server) handleQuery(response http.ResponseWriter, request *http.Request
 	query.reportGaps(slices.DeleteFunc(s.history.SelectGaps(storeQuery.Filter), func(gap *history.Gap) bool {
 		return isIDLookup(storeQuery.Filter) && len(page.Records) > 0 && page.Records[0].Sequence < gap.First
 	}))
-	trailer, err := json.Marshal(pageTrailer{NextPageToken: page.NextPageToken, Completeness: *query.completeness},
-		json.Deterministic(true))
-	if err != nil {
-		return err
-	}
-	writeRecordList(response, http.StatusOK, len(page.Records), func(index int) *evidence.Record {
-		return &page.Records[index].Record
-	}, ","+string(trailer[1:len(trailer)-1]))
-	return nil
+	return writePage(response, len(page.Records), func(index int) *evidence.Record { return &page.Records[index].Record },
+		&pageTrailer{NextPageToken: page.NextPageToken, Completeness: *query.completeness})
 }
 
 // pageTrailer has the members of client.Page that follow the records.
 type pageTrailer struct {
-	NextPageToken string `json:"next_page_token"`
+	NextPageToken   string           `json:"next_page_token"`
+	OverlappingKeys []string         `json:"overlapping_keys,omitempty"`
+	Position        *client.Position `json:"position,omitzero"`
 	client.Completeness
+}
+
+func writePage(response http.ResponseWriter, count int, getRecord func(index int) *evidence.Record, trailer *pageTrailer) error {
+	members, err := json.Marshal(trailer, json.Deterministic(true))
+	if err == nil {
+		writeRecordList(response, http.StatusOK, count, getRecord, ","+string(jsonline.Escape(members[1:len(members)-1], 0)))
+	}
+	return err
 }
 
 // readPage returns errMustConfirm for the first page of a search. Later pages need no wait: new deliveries
@@ -140,15 +148,19 @@ func (s *Server) readPage(ctx context.Context, query *parameters, storeQuery *st
 		}
 	}
 	page, err := s.history.Query(ctx, *storeQuery)
-	switch {
-	case isCursorError(err):
-		err = fmt.Errorf("parameter page_token is %.100q: %w: start again without page_token", storeQuery.PageToken, err)
-	case err == nil && mustConfirm && len(page.Records) == 0:
+	if err != nil {
+		return page, toPageProblem(err, storeQuery.PageToken)
+	} else if mustConfirm && len(page.Records) == 0 {
 		return page, errMustConfirm
-	case err == nil:
-		return page, nil
 	}
-	return page, toStorageProblem(err)
+	return page, nil
+}
+
+func toPageProblem(err error, pageToken string) error {
+	if isCursorError(err) {
+		err = fmt.Errorf("parameter page_token is %.100q: %w: start again without page_token", pageToken, err)
+	}
+	return toStorageProblem(err)
 }
 
 // isIDLookup reports whether a match of filter is its whole result, since an honest sender uses an id once.

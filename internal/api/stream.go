@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"net/url"
 	"strings"
 	"time"
 
@@ -22,7 +23,10 @@ const (
 	jsonLinesContentType   = "application/x-ndjson"
 )
 
-var streamParameterNames = []string{"from", "cursor", "after", "cluster", "sender", "topic"}
+var (
+	streamFilterNames    = []string{"sender", "topic", "topic_prefix", "key", "from_time"}
+	streamParameterNames = append([]string{"from", "cursor", "after", "cluster"}, streamFilterNames...)
+)
 
 // handleStream reads from the store at the subscriber's pace. Nothing is queued for it, so
 // a stalled subscriber holds streamChunkSize bytes, and needs no write deadline.
@@ -53,7 +57,7 @@ func (s *Server) handleStream(response http.ResponseWriter, request *http.Reques
 	writer := &streamWriter{
 		response: response, controller: http.NewResponseController(response), cache: &s.lines,
 		lineFormat: lineFormat{
-			sender: query.readText("sender"), topic: query.readText("topic"),
+			filter:        formatFilter(query),
 			isEventStream: strings.Contains(request.Header.Get("Accept"), eventStreamContentType),
 		},
 	}
@@ -63,8 +67,8 @@ func (s *Server) handleStream(response http.ResponseWriter, request *http.Reques
 	s.lines.streamCount.Add(1)
 	defer s.lines.streamCount.Add(-1)
 	var passed *passedTracker
-	if writer.topic != "" {
-		passed = &passedTracker{server: s, stream: stream, sender: query.readSender(), reported: map[int]uint64{}}
+	if filter := query.readFilter(); filter.OmitsSequences() {
+		passed = &passedTracker{server: s, stream: stream, sender: filter.Sender, reported: map[int]uint64{}}
 	}
 	isReadable := true
 	for writer.err == nil && request.Context().Err() == nil && s.checkConflicts(request, query) == nil {
@@ -95,6 +99,15 @@ func (s *Server) handleStream(response http.ResponseWriter, request *http.Reques
 	return nil
 }
 
+// formatFilter returns a text that differs between streams with different filters.
+func formatFilter(query *parameters) string {
+	values := url.Values{}
+	for _, name := range streamFilterNames {
+		values[name] = query.values[name]
+	}
+	return values.Encode()
+}
+
 // convertSequences replaces the sender indexes of indexed by names.
 func (s *Server) convertSequences(indexed map[int]uint64) client.Sequences {
 	sequences := client.Sequences{}
@@ -113,14 +126,14 @@ func readStartCursor(request *http.Request, query *parameters) string {
 func (s *Server) openStream(request *http.Request, query *parameters) (*history.Stream, map[int]client.RecordChecksum, error) {
 	from := query.readChoice("from", "start", "now")
 	options := store.StreamOptions{
-		Filter:  store.Filter{Sender: query.readSender(), Topic: query.readLabel("topic")},
+		Filter:  query.readFilter(),
 		FromNow: from == "now", Cursor: query.readText("cursor"), After: query.readAfter(),
 	}
 	if query.err != nil {
 		return nil, nil, query.err
 	}
-	if from != "" && (options.Cursor != "" || len(options.After) > 0) {
-		return nil, nil, newInvalidRequest("parameter from is %q, expected none together with cursor or after", from)
+	if from != "" && (options.Cursor != "" || len(options.After) > 0 || options.Range != nil) {
+		return nil, nil, newInvalidRequest("parameter from is %q, expected none together with cursor or after, or with from_time", from)
 	}
 	if err := s.checkCluster(query); err != nil {
 		return nil, nil, err

@@ -18,9 +18,10 @@ import (
 
 // History is the open stores of all adopted epochs. It is safe for concurrent use, with one caller of AddEpochs at a time.
 type History struct {
-	owner   string
-	options store.Options
-	epochs  atomic.Pointer[epochs]
+	owner      string
+	options    store.Options
+	epochs     atomic.Pointer[epochs]
+	remainders remainderCache
 }
 
 // epochs is immutable.

@@ -206,7 +206,7 @@ func TestStreamOfAllSendersDoesNotPassADeniedLink(t *testing.T) {
 	})))
 	part.StopWaiting([]int{0})
 	requireValue(part.DeliverLinks(nil))
-	for filter, expectedCount := range map[store.Filter]int{{}: 0, {Sender: new(1)}: 4} {
+	for expectedCount, filter := range map[int]store.Filter{0: {}, 4: {Sender: new(1)}} {
 		recordCount := 0
 		_, err := requireValue(f.NewStream(store.StreamOptions{Filter: filter})).VisitRecords(func(store.StoredRecord) { recordCount++ })
 		if recordCount != expectedCount {

@@ -9,14 +9,15 @@ func (s *Stream) HasNewGap() bool { return s.hasLeftGaps || s.reachedGap != nil 
 // MayReachGap reports whether VisitRecords may stop at a gap, so that the records of another stream cannot replace its result.
 func (s *Stream) MayReachGap() bool { return len(s.part.listInnerGaps()) > 0 }
 
-// ListPassedGaps returns the gaps of the filter's senders that precede the stream's position. Each sender's are in ascending order.
+// ListPassedGaps returns the gaps that the filter may select and that precede the stream's position. Each sender's are in ascending order.
 func (s *Stream) ListPassedGaps() (gaps []*Gap) {
 	if s.reachedGap != nil {
 		s.passedGapEnds[s.reachedGap.SenderIndex] = s.reachedGap.Last
 	}
 	s.hasLeftGaps, s.reachedGap = false, nil
 	for _, gap := range s.history.ListGaps() {
-		if s.hasPassedGap(gap) && (s.filter.Sender == nil || *s.filter.Sender == gap.SenderIndex) {
+		if s.hasPassedGap(gap) && (s.filter.Sender == nil || *s.filter.Sender == gap.SenderIndex) &&
+			(s.filter.Range == nil || gap.mayOverlap(*s.filter.Range)) {
 			gaps = append(gaps, gap)
 		}
 	}

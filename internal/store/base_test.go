@@ -77,7 +77,7 @@ func (h *skippedHistory) requireRefusals(t *testing.T, store *Store, expected er
 	lastSequence, after := older.computeHeads()[0].LastSequence, map[int]uint64{}
 	_, getError := store.GetRecord(0, lastSequence)
 	_, proofError := store.GetProofChain(0, lastSequence)
-	_, queryError := queryAllPages(store, Filter{Topic: "topic-0"}, 5)
+	_, queryError := queryAllPages(store, Filter{Topics: []string{"topic-0"}}, 5)
 	_, streamError := readStream(store, StreamOptions{After: map[int]uint64{1: 1}})
 	_, rangeError := store.FindSequenceRanges(t.Context(), evidence.Interval{Earliest: h.latest, Latest: math.MaxInt64}, nil)
 	scanError := store.ScanDeliveries(t.Context(), []SequenceRange{{First: 1, Last: math.MaxUint64}}, func(evidence.Delivery) error {
@@ -190,7 +190,7 @@ func TestBothStoresAreRepairedAndArchived(t *testing.T) {
 			_ = store.Repair(links) // It fails during a rebuild.
 		}
 		links, _ := store.ReadDeliveries(make([]uint64, testGroup.GetMemberCount()), math.MaxInt)
-		_, err := queryAllPages(store, Filter{Topic: "absent"}, 1)
+		_, err := queryAllPages(store, Filter{Topics: []string{"absent"}}, 1)
 		return len(links) == len(h.model.deliveries) && err == nil && !store.GetStats().IsIndexDamaged
 	})
 	h.archiveEverything(t, store)

@@ -168,8 +168,10 @@ func listBenchmarkReads(ctx context.Context, store *Store, load *referenceLoad) 
 		}},
 		{"query id", func() error { return queryPage(Filter{ID: formatReferenceID(1, drawSequence(1))}) }},
 		{"query quietest sender", func() error { return queryPage(Filter{Sender: new(referenceMemberCount - 1)}) }},
-		{"query rare topic", func() error { return queryPage(Filter{Topic: "rare"}) }},
-		{"query sender and topic", func() error { return queryPage(Filter{Sender: new(referenceMemberCount - 1), Topic: "topic-1"}) }},
+		{"query rare topic", func() error { return queryPage(Filter{Topics: []string{"rare"}}) }},
+		{"query sender and topic", func() error {
+			return queryPage(Filter{Sender: new(referenceMemberCount - 1), Topics: []string{"topic-1"}})
+		}},
 		{"query 10 ms", func() error { return queryPage(Filter{Range: drawRange(10 * time.Millisecond)}) }},
 		{"query open range", func() error { return queryPage(Filter{Range: drawRange(1000 * time.Hour)}) }},
 		{"catch up 1 MiB", func() error {

@@ -24,7 +24,7 @@ func (w *writer) runCompactions(ctx context.Context) {
 		// A failure here does not stop commits.
 		err := w.compactIndex(ctx)
 		if !w.archive.damage.isIndexDamaged.Load() {
-			err = errors.Join(err, w.continueMigration(ctx))
+			err = errors.Join(err, w.continueMigration(ctx), w.updateSearchIndex(ctx))
 		}
 		if err == nil || ctx.Err() != nil {
 			lastMessage = ""

@@ -21,32 +21,57 @@ type indexScan struct {
 // scanIndex visits the selected entries of each run and memtable, oldest first, until visit
 // returns false. It covers at least the links that were visible before the call. visit must not block.
 func (a *archive) scanIndex(scan indexScan, visit func(key, value uint64) bool) error {
-	a.mutex.RLock()
-	runs, memtables := a.runs, a.memtables
-	for len(runs) > 0 && runs[0].EndOrdinal <= scan.firstOrdinal {
-		runs = runs[1:]
-	}
-	for _, run := range runs {
-		run.Acquire()
-		defer run.Release()
-	}
-	a.mutex.RUnlock()
+	return a.visitIndexParts(scan.firstOrdinal, func(scanEntries scanFunc) (bool, error) {
+		return scanEntries(scan.term, scan.firstKey, scan.lastKey, visit)
+	})
+}
 
+// scanFunc is the ScanEntries of a run or a memtable.
+type scanFunc func(term index.Term, firstKey, lastKey uint64, visit func(key, value uint64) bool) (isComplete bool, err error)
+
+// visitIndexParts visits the parts that acquireRuns returns, oldest first, until visit returns false. visit must not block.
+func (a *archive) visitIndexParts(firstOrdinal uint64, visit func(scanFunc) (bool, error)) error {
+	runs, memtables := a.acquireRuns(firstOrdinal)
+	defer releaseRuns(runs)
 	for _, run := range runs {
-		if isComplete, err := run.ScanEntries(scan.term, scan.firstKey, scan.lastKey, visit); err != nil {
+		if continues, err := visit(run.ScanEntries); err != nil {
 			return a.reportIndexDamage(err)
-		} else if !isComplete {
+		} else if !continues {
 			return nil
 		}
 	}
 	a.mutex.RLock()
 	defer a.mutex.RUnlock()
 	for _, table := range memtables {
-		if !table.ScanEntries(scan.term, scan.firstKey, scan.lastKey, visit) {
-			break
+		continues, err := visit(func(term index.Term, firstKey, lastKey uint64, visitEntry func(key, value uint64) bool) (bool, error) {
+			return table.ScanEntries(term, firstKey, lastKey, visitEntry), nil
+		})
+		if !continues {
+			return err
 		}
 	}
 	return nil
+}
+
+// acquireRuns returns the parts of the index that may describe a link from firstOrdinal on.
+// The caller must call releaseRuns before it leaves readArchive, and must hold mutex to read the memtables.
+func (a *archive) acquireRuns(firstOrdinal uint64) ([]*index.Run, []*index.Memtable) {
+	a.mutex.RLock()
+	defer a.mutex.RUnlock()
+	runs := a.runs
+	for len(runs) > 0 && runs[0].EndOrdinal <= firstOrdinal {
+		runs = runs[1:]
+	}
+	for _, run := range runs {
+		run.Acquire()
+	}
+	return runs, a.memtables
+}
+
+func releaseRuns(runs []*index.Run) {
+	for _, run := range runs {
+		run.Release()
+	}
 }
 
 // findOrdinals returns 1 to maxCount ordinals of sender's links, from height on. The link at height must be delivered.

@@ -15,9 +15,9 @@ const (
 	timeBucketBits = 30
 )
 
-func computeTimeBucket(time evidence.Time) uint64 { return (uint64(time) ^ 1<<63) >> timeBucketBits }
+func computeTimeBucket(time evidence.Time) uint64 { return encodeTime(time) >> timeBucketBits }
 
-// hashLabel returns the part of a term that identifies an id or a topic.
+// hashLabel returns the part of a term that identifies an id, a topic, a key or a reference.
 func (a *archive) hashLabel(label string) index.Term {
 	var hash xxhash.Digest
 	hash.ResetWithSeed(uint64(a.seed))
@@ -51,6 +51,7 @@ func (a *archive) indexLink(table *index.Memtable, record *linkRecord, offset in
 		if bulletin.Topic != "" && bulletin.Topic != previousTopic {
 			hash := a.hashLabel(bulletin.Topic)
 			table.InsertEntry(index.KindTopic|hash, record.ordinal, sender)
+			indexTopicName(table, bulletin.Topic, hash)
 			table.InsertEntry(index.NewSenderTopicTerm(record.sender, hash), record.ordinal, sender)
 			previousTopic = bulletin.Topic
 		}
@@ -61,6 +62,7 @@ func (a *archive) indexLink(table *index.Memtable, record *linkRecord, offset in
 				table.InsertEntry(index.KindOwnID|hash, record.ordinal, sender)
 			}
 		}
+		a.indexKeyAndRefs(table, record, &bulletin)
 		return true
 	})
 	// max_stamp_width bounds the number of buckets.

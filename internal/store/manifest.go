@@ -51,6 +51,8 @@ type progress struct {
 	omissionNumber uint64
 	// isCatchUpPending is true from an upgrade until EndCatchUp: a link that is late for one below unsortedEnd may be missing.
 	isCatchUpPending bool
+	// outdated has the links that were indexed before searchIndexVersion.
+	outdated periodfile.Span
 }
 
 // locateRow returns the offset of the row of ordinal, which is not below the base.
@@ -108,7 +110,7 @@ func (m *manifest) listCounters() []*uint64 {
 //	optional after those: first ordinal of the period files with a revision u64 | end of those ordinals u64 | checksum of their names u64
 //	optional after those: 1 u8, since the review of period files covers split runs
 //	from version 6: lineage u64 | has sync mark u8 | migration: unindexed openings u64, u64 | unchecked end u64 | unsorted end u64 |
-//	omission number u64 | is catch-up pending u8
+//	omission number u64 | is catch-up pending u8 | search index version u8 | outdated ordinals u64, u64
 func (e *environment) encodeManifest(m *manifest) []byte {
 	buffer := evidence.AppendDigest([]byte{formatVersion}, e.roster.GetDigest())
 	buffer = codec.AppendBytes8(buffer, e.getOwnerName())
@@ -133,7 +135,8 @@ func (e *environment) encodeManifest(m *manifest) []byte {
 	buffer = codec.AppendBool(codec.AppendUint64(buffer, m.lineage), m.hasSyncMark)
 	buffer = codec.AppendUint64(codec.AppendUint64(buffer, m.migration.unindexedOpenings.First), m.migration.unindexedOpenings.End)
 	buffer = codec.AppendUint64(codec.AppendUint64(buffer, m.migration.uncheckedEnd), m.unsortedEnd)
-	return codec.AppendBool(codec.AppendUint64(buffer, m.omissionNumber), m.isCatchUpPending)
+	buffer = append(codec.AppendBool(codec.AppendUint64(buffer, m.omissionNumber), m.isCatchUpPending), searchIndexVersion)
+	return codec.AppendUint64(codec.AppendUint64(buffer, m.outdated.First), m.outdated.End)
 }
 
 // parseManifest reads the encoding of encodeManifest, and refuses that of another format, roster or member.
@@ -194,6 +197,7 @@ func (e *environment) parseManifest(body []byte) (manifest, error) {
 	if !coversSplitRuns && m.base.linkCount < m.copiedCount { // Only another review finds the files that have or need a revision.
 		includeOrdinals(&m.unreviewedCopies, m.base.linkCount, m.copiedCount)
 	}
+	m.outdated = periodfile.Span{First: m.base.linkCount, End: m.linkCount}
 	if version <= saltedFormatVersion {
 		m.hasSyncMark, m.migration = version == saltedFormatVersion, planMigration(&m.progress)
 		m.unsortedEnd, m.isCatchUpPending = math.MaxUint64, true // The recovery lowers unsortedEnd to the end of the log.
@@ -203,6 +207,12 @@ func (e *environment) parseManifest(body []byte) (manifest, error) {
 	m.migration.unindexedOpenings = periodfile.Span{First: reader.ReadUint64(), End: reader.ReadUint64()}
 	m.migration.uncheckedEnd, m.unsortedEnd, m.omissionNumber = reader.ReadUint64(), reader.ReadUint64(), reader.ReadUint64()
 	m.isCatchUpPending = reader.ReadBool()
+	if len(reader.GetRemaining()) > 0 {
+		indexVersion, outdated := reader.ReadUint8(), periodfile.Span{First: reader.ReadUint64(), End: reader.ReadUint64()}
+		if indexVersion == searchIndexVersion {
+			m.outdated = outdated
+		}
+	}
 	return m, reader.Finish()
 }
 

@@ -108,11 +108,15 @@ func listTestFilters() []Filter {
 	newRange := func(from, to evidence.Time) *evidence.Interval {
 		return &evidence.Interval{Earliest: startTime + from*1e9, Latest: startTime + to*1e9}
 	}
+	common := []string{"topic-0"}
 	return []Filter{
-		{}, {Sender: new(0)}, {Sender: new(testSelf)}, {Topic: "topic-0"}, {Topic: "topic-4"}, {Topic: "absent"}, {ID: "id-7"},
-		{Sender: new(2), Topic: "topic-1"}, {Sender: new(testSelf), ID: "id-9"}, {Range: newRange(5, 6)}, {Range: newRange(-100, -1)},
-		{Range: newRange(40, 1000)}, {Range: newRange(20, 22), Topic: "topic-0"}, {Range: newRange(30, 35), Sender: new(3)},
+		{}, {Sender: new(0)}, {Sender: new(testSelf)}, {Topics: common}, {Topics: []string{"topic-4"}}, {Topics: []string{"absent"}},
+		{ID: "id-7"}, {Sender: new(2), Topics: []string{"topic-1"}}, {Sender: new(testSelf), ID: "id-9"}, {Range: newRange(5, 6)},
+		{Range: newRange(-100, -1)}, {Range: newRange(40, 1000)}, {Range: newRange(20, 22), Topics: common},
+		{Range: newRange(30, 35), Sender: new(3)},
 		{Range: &evidence.Interval{Earliest: math.MinInt64, Latest: math.MaxInt64}},
+		{Key: "key-0"}, {Key: "key-9", Sender: new(1)}, {Ref: testRef}, {TopicPrefix: "topic-"},
+		{TopicPrefix: "topic-3", Topics: []string{"topic-1", "topic-2"}},
 	}
 }
 
@@ -140,6 +144,9 @@ func checkReads(t *testing.T, store *Store, m model) (damage error) {
 		check(fmt.Sprintf("stream with filter %d", index), err, compareRecords(records, expected))
 		check(fmt.Sprintf("prefix of stream with filter %d", index), nil,
 			compareRecords(records, expected[:min(len(records), len(expected))]))
+		searches := listTestSearches()
+		readErr, difference := compareSearch(store, filter, &searches[(index+len(m.deliveries))%len(searches)], expected)
+		check(fmt.Sprintf("search with filter %d", index), readErr, difference)
 	}
 	var ranges []SequenceRange
 	for sender := range heads {

@@ -17,18 +17,6 @@ type StoredRecord struct {
 	Cursor Cursor
 }
 
-// Filter selects records. The zero value selects all.
-type Filter struct {
-	// Sender is a member index, or nil for any.
-	Sender *int
-	// ID and Topic match exactly. An empty string matches any.
-	ID, Topic string
-	// Range, if not nil, selects the records whose interval overlaps it.
-	Range *evidence.Interval
-	// SkipsUnfetched omits the records that would cause ErrNotFetched or ErrNotStored.
-	SkipsUnfetched bool
-}
-
 // recordScan reads the records of a filter in delivery order. Between rounds it holds only its position.
 type recordScan struct {
 	rowScan
@@ -186,11 +174,6 @@ func (s *recordScan) addRecords(a *archive, row *row, record *linkRecord, list *
 		list.size += len(record.content) // The records alias it.
 	}
 	return nil
-}
-
-func (f *Filter) matchesBulletin(record *linkRecord, bulletin *evidence.Bulletin) bool {
-	return (f.ID == "" || f.ID == bulletin.ID) && (f.Topic == "" || f.Topic == bulletin.Topic) &&
-		(f.Range == nil || f.Range.Overlaps(record.stamp.ComputeInterval(bulletin.Accepted)))
 }
 
 // buildRecord returns the record of the bulletin at index of a link.

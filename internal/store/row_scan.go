@@ -1,7 +1,6 @@
 package store
 
 import (
-	"cmp"
 	"slices"
 
 	"github.com/hillcrest-clearing/quorate/internal/store/index"
@@ -49,54 +48,17 @@ func (s *rowScan) findRows(a *archive, first, end uint64) (rows []row, next uint
 			return nil, start, err
 		}
 	}
-	if term, hasTerm := s.selectTerm(a); hasTerm && first < end {
-		rows, next, err = s.findByTerm(a, term, first, end)
+	terms, end, err := s.selectTerms(a, first, end)
+	if err != nil {
+		return nil, 0, err
+	} else if terms != nil && first < end {
+		rows, next, err = s.findByTerms(a, terms, first, end)
 	} else {
-		next = max(next, first+1) // An unindexed link is a candidate for every filter.
+		next = max(min(next, end), first+1) // An unindexed link is a candidate for every filter.
 		rows, err = a.readRows(first, next)
 	}
 	rows = slices.DeleteFunc(rows, func(row row) bool { return !s.matchesRow(&row) })
 	s.isSparse = len(rows) == 0
-	return rows, next, err
-}
-
-// selectTerm returns the most selective list of ordinals that the filter has.
-func (s *rowScan) selectTerm(a *archive) (selected index.Term, exists bool) {
-	switch {
-	case s.ID != "" && s.Sender != nil && *s.Sender == a.self:
-		return index.KindOwnID | a.hashLabel(s.ID), true
-	case s.ID != "":
-		return index.KindID | a.hashLabel(s.ID), true
-	case s.Topic != "" && s.Sender != nil:
-		return index.NewSenderTopicTerm(*s.Sender, a.hashLabel(s.Topic)), true
-	case s.Topic != "":
-		return index.KindTopic | a.hashLabel(s.Topic), true
-	case s.Sender != nil:
-		return index.KindSender | index.Term(*s.Sender), true
-	}
-	return 0, false
-}
-
-func (s *rowScan) findByTerm(a *archive, term index.Term, first, end uint64) (rows []row, next uint64, err error) {
-	var entries []row // with only the ordinal and the sender
-	next = end
-	remainingCount := skippedEntryFactor * a.tuning.roundLinkCount
-	err = a.scanIndex(indexScan{term: term, firstKey: first, lastKey: end - 1, firstOrdinal: first}, func(ordinal, sender uint64) bool {
-		if remainingCount--; s.Sender == nil || uint64(*s.Sender) == sender {
-			entries = append(entries, row{ordinal: ordinal, sender: int(sender)})
-		}
-		if remainingCount == 0 || len(entries) == cmp.Or(s.maxRowCount, a.tuning.roundLinkCount) {
-			next = ordinal + 1
-			return false
-		}
-		return true
-	})
-	for index := 0; index < len(entries) && err == nil; index++ {
-		var found *row
-		if found, err = a.readRow(entries[index].ordinal); err == nil {
-			rows, err = append(rows, *found), a.checkSender(found, entries[index].sender)
-		}
-	}
 	return rows, next, err
 }
 

@@ -48,11 +48,11 @@ func TestSenderAndTopicScanVisitsNoOtherSender(t *testing.T) {
 	t.Parallel()
 	store, load := openTestStore(t, vfs.NewMem()), newWorkload(1)
 	load.commitRandom(t, store, 150)
-	scan := rowScan{Filter: Filter{Sender: new(2), Topic: "topic-0"}}
+	scan := rowScan{Filter: Filter{Sender: new(2), Topics: []string{"topic-0"}}}
 	entryCounts, err := readArchive(store, func(a *archive) (map[uint64]int, error) {
 		counts := map[uint64]int{}
-		selected, _ := scan.selectTerm(a)
-		return counts, a.scanIndex(indexScan{term: selected, lastKey: a.getLinkCount()}, func(_, sender uint64) bool {
+		terms, _, _ := scan.selectTerms(a, 0, a.getLinkCount())
+		return counts, a.scanIndex(indexScan{term: terms[0], lastKey: a.getLinkCount()}, func(_, sender uint64) bool {
 			counts[sender]++
 			return true
 		})

@@ -32,7 +32,7 @@ func TestEveryCursorResumesAfterPowerLoss(t *testing.T) {
 func TestProgressCursorPassesFilteredRecords(t *testing.T) {
 	store, load := openTestStore(t, vfs.NewMem()), newWorkload(13)
 	load.commitRandom(t, store, 10)
-	for _, options := range []StreamOptions{{Filter: Filter{Topic: "absent"}}, {FromNow: true}} {
+	for _, options := range []StreamOptions{{Filter: Filter{Topics: []string{"absent"}}}, {FromNow: true}} {
 		stream, err := store.NewStream(options)
 		requireNoError(t, err)
 		if records, err := drainStream(stream); err != nil || len(records) > 0 {

@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -140,7 +141,10 @@ func (m model) listRecords(filter Filter) (records []evidence.Record) {
 		}
 		_ = evidence.ScanPayload(batch.Payload, func(index int, bulletin evidence.Bulletin) bool {
 			record := testGroup.BuildRecord(delivery.Link, index, &bulletin)
-			if (filter.ID == "" || filter.ID == record.ID) && (filter.Topic == "" || filter.Topic == record.Topic) &&
+			hasTopic := slices.Contains(filter.Topics, record.Topic) || filter.Topics == nil && filter.TopicPrefix == "" ||
+				filter.TopicPrefix != "" && strings.HasPrefix(record.Topic, filter.TopicPrefix)
+			if hasTopic && (filter.ID == "" || filter.ID == record.ID) && (filter.Key == "" || filter.Key == record.Headers["key"]) &&
+				(filter.Ref.Sender == "" || slices.Contains(record.Refs, filter.Ref)) &&
 				(filter.Range == nil || filter.Range.Overlaps(record.Interval)) {
 				matches[ordinal] = append(matches[ordinal], record)
 			}
@@ -189,6 +193,7 @@ func (w *workload) generateContent() evidence.Content {
 	if w.random.IntN(3) > 0 {
 		content.ID, content.Topic = fmt.Sprintf("id-%d", w.random.IntN(300)), fmt.Sprintf("topic-%d", w.random.IntN(1+w.random.IntN(6)))
 	}
+	addKeyAndRef(&content)
 	return content
 }
 

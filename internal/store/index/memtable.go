@@ -9,10 +9,11 @@ import (
 // Memtable holds the index entries that no run has yet.
 type Memtable struct {
 	lists map[Term][]posting
-	// ids has the entries of KindID, in order of insertion. Every bulletin adds one and only
+	// appended has, by kind, the entries of the terms that are isAppended. Bulletins add many and only
 	// queries read them, so an append and a linear search cost less than a list for each.
-	ids        []indexEntry
-	entryCount int
+	appended     [kindCount][]indexEntry
+	hasTopicName map[indexEntry]bool
+	entryCount   int
 }
 
 type posting struct{ key, value uint64 }
@@ -21,12 +22,21 @@ type posting struct{ key, value uint64 }
 func (m *Memtable) CountEntries() int { return m.entryCount }
 
 // NewMemtable returns an empty table.
-func NewMemtable() *Memtable { return &Memtable{lists: map[Term][]posting{}} }
+func NewMemtable() *Memtable {
+	return &Memtable{lists: map[Term][]posting{}, hasTopicName: map[indexEntry]bool{}}
+}
 
 // InsertEntry adds an entry after those with the same key, unless the last of them is equal to it.
 func (m *Memtable) InsertEntry(term Term, key, value uint64) {
-	if term >= KindID {
-		m.ids = append(m.ids, indexEntry{term: term, key: key, value: value})
+	if term.isAppended() {
+		entry := indexEntry{term: term, key: key, value: value}
+		if term&^MaxSuffix == KindTopicName {
+			if m.hasTopicName[entry] {
+				return
+			}
+			m.hasTopicName[entry] = true
+		}
+		m.appended[term>>56] = append(m.appended[term>>56], entry)
 		m.entryCount++
 		return
 	}
@@ -44,8 +54,8 @@ func (m *Memtable) InsertEntry(term Term, key, value uint64) {
 // ScanEntries visits the entries of term with keys from firstKey to lastKey, and returns false as soon as visit does.
 func (m *Memtable) ScanEntries(term Term, firstKey, lastKey uint64, visit func(key, value uint64) bool) bool {
 	list := m.lists[term]
-	if term >= KindID {
-		list = m.listIDPostings(term)
+	if term.isAppended() {
+		list = m.listAppendedPostings(term)
 	}
 	for _, posting := range list[sort.Search(len(list), func(index int) bool { return list[index].key >= firstKey }):] {
 		if posting.key > lastKey {
@@ -58,8 +68,8 @@ func (m *Memtable) ScanEntries(term Term, firstKey, lastKey uint64, visit func(k
 	return true
 }
 
-func (m *Memtable) listIDPostings(term Term) (list []posting) {
-	for _, entry := range m.ids {
+func (m *Memtable) listAppendedPostings(term Term) (list []posting) {
+	for _, entry := range m.appended[term>>56] {
 		if entry.term == term {
 			list = append(list, posting{key: entry.key, value: entry.value})
 		}
@@ -67,17 +77,21 @@ func (m *Memtable) listIDPostings(term Term) (list []posting) {
 	return slices.Compact(list)
 }
 
+// GetAppended returns the present entries of kind, which is isAppended. Later inserts do not affect the result.
+func (m *Memtable) GetAppended(kind Term) Entries { return slices.Clip(m.appended[kind>>56]) }
+
 // writeEntries adds all entries to writer, in order.
 func (m *Memtable) writeEntries(writer *runWriter) error {
-	for _, term := range slices.Sorted(maps.Keys(m.lists)) {
-		for _, posting := range m.lists[term] {
-			writer.addEntry(indexEntry{term: term, key: posting.key, value: posting.value})
+	terms := slices.Sorted(maps.Keys(m.lists))
+	for kind, appended := range m.appended {
+		for ; len(terms) > 0 && int(terms[0]>>56) == kind; terms = terms[1:] {
+			for _, posting := range m.lists[terms[0]] {
+				writer.addEntry(indexEntry{term: terms[0], key: posting.key, value: posting.value})
+			}
 		}
-	}
-	ids := slices.Clone(m.ids) // Reads continue meanwhile.
-	slices.SortFunc(ids, func(first, second indexEntry) int { return compareEntries(&first, &second) })
-	for _, entry := range slices.Compact(ids) {
-		writer.addEntry(entry)
+		for _, entry := range SortEntries(appended) {
+			writer.addEntry(entry)
+		}
 	}
 	return nil
 }

@@ -20,6 +20,8 @@ type runWriter struct {
 	pages      []pageBuilder
 	ownIDs     idFilter
 	ownIDCount int
+	// held is the last entry if its term is combined, and otherwise zero. It is in no page yet.
+	held indexEntry
 }
 
 type pageBuilder struct {
@@ -64,11 +66,26 @@ func (f *Files) DeleteRuns(runs ...*Run) (err error) {
 }
 
 func (w *runWriter) addEntry(entry indexEntry) {
+	if w.held.term != 0 && compareEntries(&w.held, &entry) == 0 {
+		w.held.value = max(w.held.value, entry.value)
+		return
+	}
+	if w.releaseHeldEntry(); entry.term.isCombined() {
+		w.held = entry
+		return
+	}
 	if entry.term.isOwnID() {
 		w.ownIDs.addTerm(entry.term)
 		w.ownIDCount++
 	}
 	w.addToLevel(0, entry)
+}
+
+func (w *runWriter) releaseHeldEntry() {
+	if w.held.term != 0 {
+		w.addToLevel(0, w.held)
+		w.held = indexEntry{}
+	}
 }
 
 func (w *runWriter) addToLevel(level int, entry indexEntry) {
@@ -99,6 +116,7 @@ func (w *runWriter) writePage(level int) indexEntry {
 }
 
 func (w *runWriter) finishRun() error {
+	w.releaseHeldEntry()
 	for level := 0; level+1 < len(w.pages); level++ { // The loop can add a level.
 		w.addToLevel(level+1, w.writePage(level))
 	}

@@ -1,0 +1,140 @@
+package api
+
+import (
+	"context"
+	"encoding/base64"
+	"errors"
+	"fmt"
+	"math"
+	"net/http"
+	"slices"
+
+	"github.com/hillcrest-clearing/quorate/client"
+	"github.com/hillcrest-clearing/quorate/evidence"
+	"github.com/hillcrest-clearing/quorate/internal/codec"
+	"github.com/hillcrest-clearing/quorate/internal/history"
+	"github.com/hillcrest-clearing/quorate/internal/store"
+)
+
+// clusterPrefixSize bytes of the cluster id start a searchToken.
+const clusterPrefixSize = 8
+
+// searchToken is the page token of a search in time order. It has all that the first page has fixed, so it is valid at any node.
+type searchToken struct {
+	// completeThrough is 0 if the answer may be partial.
+	completeThrough evidence.Time
+	skipsUnfetched  bool
+	snapshot        []uint64
+	after           *store.TimeKey
+}
+
+// formatSearchToken returns the unpadded base64url encoding of:
+//
+//	cluster id prefix | complete through i64 | skips unfetched u8 | latest i64 | sender bytes8 | sequence u64 | count u32 | snapshot: uvarints
+func (s *Server) formatSearchToken(token *searchToken) string {
+	buffer := codec.AppendUint64(slices.Clone(s.clusterID[:clusterPrefixSize]), uint64(token.completeThrough))
+	buffer = codec.AppendUint64(codec.AppendBool(buffer, token.skipsUnfetched), uint64(token.after.Latest))
+	buffer = codec.AppendUint64(codec.AppendBytes8(buffer, token.after.Sender), token.after.Sequence)
+	return base64.RawURLEncoding.EncodeToString(codec.AppendList(buffer, token.snapshot, codec.AppendUvarint))
+}
+
+func (s *Server) parseSearchToken(text string) (*searchToken, error) {
+	fields, err := base64.RawURLEncoding.DecodeString(text)
+	reader := codec.NewReader(fields)
+	cluster := reader.ReadBytes(clusterPrefixSize)
+	token := &searchToken{
+		completeThrough: evidence.Time(reader.ReadUint64()), skipsUnfetched: reader.ReadBool(),
+		after:    &store.TimeKey{Latest: evidence.Time(reader.ReadUint64()), Sender: string(reader.ReadBytes8()), Sequence: reader.ReadUint64()},
+		snapshot: codec.ReadList(reader, "sequence", len(fields), reader.ReadUvarint),
+	}
+	if err != nil || reader.Finish() != nil {
+		return nil, fmt.Errorf("%w: pass the value exactly as the node returned it, with the same order", store.ErrCursorMalformed)
+	} else if !slices.Equal(cluster, s.clusterID[:clusterPrefixSize]) {
+		return nil, store.ErrCursorInvalid
+	}
+	return token, nil
+}
+
+// readSearch returns the search in time order that the request asks for, or nil if it asks for delivery order.
+func (p *parameters) readSearch(filter store.Filter, limit int) *history.Search {
+	order := client.Order(p.readChoice("order", string(client.OrderTime), string(client.OrderTimeDescending)))
+	search := &history.Search{
+		Filter: filter, Limit: limit, IsDescending: order == client.OrderTimeDescending, IsLatestPerKey: p.readBool("latest_per_key"),
+		MaxLatest: math.MaxInt64,
+	}
+	if asOf := p.readText("as_of"); asOf != "" {
+		if search.MaxLatest = p.readTimeSpan("as_of").Earliest; !search.IsLatestPerKey {
+			p.recordError("as_of", asOf, "it only together with latest_per_key=true")
+		}
+	}
+	if order == "" && !search.IsLatestPerKey {
+		return nil
+	}
+	return search
+}
+
+// startSearch returns the token of the request, or one without a position for its first page.
+func (s *Server) startSearch(query *parameters) (*searchToken, error) {
+	allowsStale := query.readBool("allow_stale")
+	if text := query.readText("page_token"); text != "" {
+		token, err := s.parseSearchToken(text)
+		if err == nil && token.completeThrough == 0 && !allowsStale {
+			return nil, errPartialToken
+		}
+		return token, err
+	}
+	token := &searchToken{snapshot: s.history.ListLastSequences(), skipsUnfetched: allowsStale && s.history.HasUnfetchedBulletins()}
+	if completeThrough := query.completeness.CompleteThrough; completeThrough != nil && !token.skipsUnfetched {
+		token.completeThrough = *completeThrough
+	}
+	return token, nil
+}
+
+func (s *Server) serveSearch(ctx context.Context, response http.ResponseWriter, query *parameters, search *history.Search) error {
+	if query.completeness == nil && query.readText("page_token") == "" {
+		return errMustConfirm
+	}
+	token, err := s.startSearch(query)
+	if err != nil {
+		return toPageProblem(err, query.readText("page_token"))
+	}
+	search.Snapshot, search.After, search.SkipsUnfetched = token.snapshot, token.after, token.skipsUnfetched
+	page, err := s.history.Search(ctx, *search)
+	if errors.Is(err, store.ErrCursorInvalid) && query.completeness == nil {
+		return errMustConfirm // The node that issued the token may be ahead of this one.
+	} else if err != nil {
+		return toPageProblem(err, query.readText("page_token"))
+	}
+	if query.completeness = (&client.Completeness{MayBePartial: true}); token.completeThrough != 0 {
+		query.completeness = &client.Completeness{CompleteThrough: &token.completeThrough}
+	}
+	query.reportGaps(s.history.SelectGaps(computeGapFilter(search, page.Records)))
+	trailer := pageTrailer{OverlappingKeys: page.OverlappingKeys, Completeness: *query.completeness}
+	if token.after = page.Next; page.Next != nil {
+		trailer.NextPageToken = s.formatSearchToken(token)
+	}
+	// A stream from the snapshot would miss the bulletins that an upper bound, or the start from a checkpoint, has left out.
+	if !token.skipsUnfetched && query.readText("as_of") == "" && query.readText("to_time") == "" {
+		trailer.Position = &client.Position{Cluster: s.clusterID.String(), After: client.Sequences{}}
+		for sender, name := range s.history.ListSenderNames()[:len(token.snapshot)] {
+			if sequence := token.snapshot[sender]; sequence > 0 {
+				trailer.Position.After[name] = sequence
+			}
+		}
+	}
+	return writePage(response, len(page.Records), func(index int) *evidence.Record { return &page.Records[index] }, &trailer)
+}
+
+// computeGapFilter returns a filter for the lost bulletins that could have changed the result of search, whose page is records.
+func computeGapFilter(search *history.Search, records []evidence.Record) store.Filter {
+	filter, timeRange := search.Filter, allTime
+	if filter.Range != nil {
+		timeRange = *filter.Range
+	}
+	if search.IsLatestPerKey && search.Key != "" && len(records) > 0 {
+		timeRange.Earliest = max(timeRange.Earliest, records[0].Interval.Earliest)
+	}
+	timeRange.Latest = min(timeRange.Latest, search.MaxLatest)
+	filter.Range = &timeRange
+	return filter
+}

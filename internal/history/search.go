@@ -1,0 +1,147 @@
+package history
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+
+	"github.com/hillcrest-clearing/quorate/evidence"
+	"github.com/hillcrest-clearing/quorate/internal/store"
+)
+
+const (
+	// maxKeyCount is the number of keys that one computation resolves. Each takes about 100 bytes.
+	maxKeyCount = 64 << 10
+	// maxRemainderCount searches can page through their keys at the same time without computing them again.
+	maxRemainderCount = 4
+)
+
+// Search asks for one page of records in time order.
+type Search struct {
+	store.Filter
+	IsDescending bool
+	// IsLatestPerKey selects, of the matching records with a key, only the last one in time order for each key.
+	IsLatestPerKey bool
+	// MaxLatest omits the records whose intervals end later.
+	MaxLatest evidence.Time
+	// Limit is the maximum number of records. Limit >= 1.
+	Limit int
+	// Snapshot is a result of ListLastSequences, at any node. The search omits later bulletins, so all its pages are of one state.
+	Snapshot []uint64
+	// After is SearchPage.Next of the previous page, or nil for the first.
+	After *store.TimeKey
+}
+
+// SearchPage is the result of a Search. It has fewer than Limit records only if they are large, or may be the last.
+type SearchPage struct {
+	Records []evidence.Record
+	// OverlappingKeys are those of Records whose previous record has an overlapping interval. They require IsLatestPerKey.
+	OverlappingKeys []string
+	// Next is nil on the last page.
+	Next *store.TimeKey
+}
+
+// Search returns one page, or store.ErrCursorInvalid if h lacks a part of the snapshot.
+func (h *History) Search(ctx context.Context, search Search) (page SearchPage, err error) {
+	parts := h.ListParts()
+	lastSequences := ListLastSequences(parts)
+	for sender, sequence := range search.Snapshot {
+		if sender >= len(lastSequences) || sequence > lastSequences[sender] {
+			return page, store.ErrCursorInvalid
+		}
+	}
+	result, isCached := h.remainders.takeRemainder(search.formatIdentity(len(parts)))
+	if !isCached {
+		if result, err = search.findMatches(ctx, parts); err != nil {
+			return page, err
+		}
+	}
+	if page.Records, err = store.ReadMatches(ctx, result.matches[:min(len(result.matches), search.Limit)]); err != nil {
+		return SearchPage{}, err
+	}
+	count := len(page.Records)
+	for index, match := range result.matches[:count] {
+		if match.OverlapsPrevious {
+			page.OverlappingKeys = append(page.OverlappingKeys, page.Records[index].GetKey())
+		}
+	}
+	if count < len(result.matches) || result.isTruncated {
+		page.Next = new(result.matches[count-1].TimeKey)
+	}
+	if search.After = page.Next; search.IsLatestPerKey && count < len(result.matches) {
+		result.identity, result.matches = search.formatIdentity(len(parts)), result.matches[count:]
+		h.remainders.addRemainder(result)
+	}
+	return page, nil
+}
+
+func (s *Search) findMatches(ctx context.Context, parts []*Part) (result remainder, err error) {
+	search := store.Search{IsDescending: s.IsDescending, MaxLatest: s.MaxLatest, After: s.After}
+	for _, part := range parts {
+		if s.Sender != nil && part.FindMember(*s.Sender) < 0 {
+			continue
+		}
+		isVisible := func(member int, sequence uint64) bool {
+			sender := part.senders[member]
+			return sender < len(s.Snapshot) && sequence <= s.Snapshot[sender] &&
+				!part.isExcluded(&evidence.Record{Sender: part.File.Roster.Members[member].Name, Sequence: sequence})
+		}
+		search.Sources = append(search.Sources, store.Source{Store: part.Store, Filter: part.convertFilter(s.Filter), IsVisible: isVisible})
+	}
+	find, maxCount := search.FindMatches, s.Limit+1 // One match beyond the limit shows whether there is a next page.
+	if s.IsLatestPerKey {
+		find, maxCount = search.FindLatestPerKey, maxKeyCount
+	}
+	result.matches, err = find(ctx, maxCount)
+	result.isTruncated = len(result.matches) == maxCount
+	return result, err
+}
+
+// formatIdentity returns all that determines the remaining results of s. A new epoch can exclude records.
+func (s *Search) formatIdentity(epochCount int) string {
+	plain := *s
+	plain.Sender, plain.Range, plain.After, plain.Limit = nil, nil, nil, 0
+	return fmt.Sprintf("%#v %s %s %s %d", plain, formatOptional(s.Sender), formatOptional(s.Range), formatOptional(s.After), epochCount)
+}
+
+func formatOptional[T any](value *T) string {
+	if value == nil {
+		return "nil"
+	}
+	return fmt.Sprintf("%#v", *value)
+}
+
+// remainder is the next results of a search.
+type remainder struct {
+	identity string
+	matches  []store.Match
+	// isTruncated is true if more results may follow matches.
+	isTruncated bool
+}
+
+// remainderCache saves the later pages of a search from resolving every key again.
+type remainderCache struct {
+	mutex sync.Mutex
+	// remainders is oldest first.
+	remainders []remainder
+}
+
+func (c *remainderCache) addRemainder(added remainder) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.remainders = append(c.remainders, added); len(c.remainders) > maxRemainderCount {
+		c.remainders = slices.Delete(c.remainders, 0, 1)
+	}
+}
+
+func (c *remainderCache) takeRemainder(identity string) (found remainder, isFound bool) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	index := slices.IndexFunc(c.remainders, func(cached remainder) bool { return cached.identity == identity })
+	if index >= 0 {
+		found = c.remainders[index]
+		c.remainders = slices.Delete(c.remainders, index, index+1)
+	}
+	return found, index >= 0
+}
