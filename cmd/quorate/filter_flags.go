@@ -37,17 +37,17 @@ func (f *feedFilter) sortTopics() {
 
 // formatFlags returns the flags that select f. Equal filters have equal texts.
 func (f *feedFilter) formatFlags() string {
-	text := fmt.Sprintf("--sender %q --topic %q", f.Sender, f.Topic)
+	text := fmt.Appendf(nil, "--sender %q --topic %q", f.Sender, f.Topic)
 	for _, topic := range f.OtherTopics {
-		text += fmt.Sprintf(" --topic %q", topic)
+		text = fmt.Appendf(text, " --topic %q", topic)
 	}
 	if f.TopicPrefix != "" {
-		text += fmt.Sprintf(" --topic-prefix %q", f.TopicPrefix)
+		text = fmt.Appendf(text, " --topic-prefix %q", f.TopicPrefix)
 	}
 	if f.Key != "" {
-		text += fmt.Sprintf(" --key %q", f.Key)
+		text = fmt.Appendf(text, " --key %q", f.Key)
 	}
-	return text
+	return string(text)
 }
 
 func (f *feedFilter) applyToQuery(query *client.Query) {

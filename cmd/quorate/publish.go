@@ -8,7 +8,6 @@ import (
 	"io"
 	"os"
 	"os/signal"
-	"strconv"
 	"strings"
 	"syscall"
 	"time"
@@ -177,12 +176,11 @@ func (p *publishCommand) buildContent(arguments []string) (content evidence.Cont
 		content.Headers[name] = value
 	}
 	for _, ref := range p.refs {
-		sender, number, _ := strings.Cut(ref, ":")
-		sequence, err := strconv.ParseUint(number, 10, 64)
+		parsed, err := client.ParseRef(ref)
 		if err != nil {
 			return content, fmt.Errorf("--ref is %q, expected SENDER:SEQUENCE, such as node-0:42", ref)
 		}
-		content.Refs = append(content.Refs, evidence.Ref{Sender: sender, Sequence: sequence})
+		content.Refs = append(content.Refs, parsed)
 	}
 	if len(arguments) > 0 && arguments[0] != "-" {
 		content.Body = []byte(arguments[0])

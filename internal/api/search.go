@@ -30,7 +30,8 @@ type searchToken struct {
 
 // formatSearchToken returns the unpadded base64url encoding of:
 //
-//	cluster id prefix | complete through i64 | skips unfetched u8 | latest i64 | sender bytes8 | sequence u64 | count u32 | snapshot: uvarints
+//	cluster id prefix | complete through i64 | skips unfetched u8 | latest i64 | sender bytes8 | sequence u64 |
+//	count u32 | snapshot: uvarints
 func (s *Server) formatSearchToken(token *searchToken) string {
 	buffer := codec.AppendUint64(slices.Clone(s.clusterID[:clusterPrefixSize]), uint64(token.completeThrough))
 	buffer = codec.AppendUint64(codec.AppendBool(buffer, token.skipsUnfetched), uint64(token.after.Latest))
@@ -44,7 +45,9 @@ func (s *Server) parseSearchToken(text string) (*searchToken, error) {
 	cluster := reader.ReadBytes(clusterPrefixSize)
 	token := &searchToken{
 		completeThrough: evidence.Time(reader.ReadUint64()), skipsUnfetched: reader.ReadBool(),
-		after:    &store.TimeKey{Latest: evidence.Time(reader.ReadUint64()), Sender: string(reader.ReadBytes8()), Sequence: reader.ReadUint64()},
+		after: &store.TimeKey{
+			Latest: evidence.Time(reader.ReadUint64()), Sender: string(reader.ReadBytes8()), Sequence: reader.ReadUint64(),
+		},
 		snapshot: codec.ReadList(reader, "sequence", len(fields), reader.ReadUvarint),
 	}
 	if err != nil || reader.Finish() != nil {

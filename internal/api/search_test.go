@@ -16,7 +16,8 @@ func (f *fixture) deliverKeyed(sender int, items ...string) {
 	var contents []evidence.Content
 	for _, item := range items {
 		fields := strings.Split(item, "/")
-		contents = append(contents, evidence.Content{Topic: fields[0], Headers: map[string]string{"key": fields[1]}, Body: []byte(fields[2])})
+		headers := map[string]string{evidence.KeyHeader: fields[1]}
+		contents = append(contents, evidence.Content{Topic: fields[0], Headers: headers, Body: []byte(fields[2])})
 	}
 	requireValue(f.deliverBatch(sender, contents...))(f.t)
 }

@@ -147,7 +147,8 @@ func convertQuery(h *History, query *client.Query) Search {
 	}
 	if query.FromTime != nil || query.ToTime != nil {
 		search.Range = &evidence.Interval{
-			Earliest: *cmp.Or(query.FromTime, new(evidence.Time(math.MinInt64))), Latest: *cmp.Or(query.ToTime, new(evidence.Time(math.MaxInt64))),
+			Earliest: *cmp.Or(query.FromTime, new(evidence.Time(math.MinInt64))),
+			Latest:   *cmp.Or(query.ToTime, new(evidence.Time(math.MaxInt64))),
 		}
 	}
 	return search
@@ -169,7 +170,8 @@ func checkSearch(t *testing.T, query *client.Query, search Search, records []evi
 		if err != nil {
 			return err
 		}
-		actual.Records, actual.OverlappingKeys = append(actual.Records, page.Records...), append(actual.OverlappingKeys, page.OverlappingKeys...)
+		actual.Records = append(actual.Records, page.Records...)
+		actual.OverlappingKeys = append(actual.OverlappingKeys, page.OverlappingKeys...)
 		search.After = page.Next
 	}
 	expected, expectedKeys := searchmodel.ComputeAnswer(query, records)

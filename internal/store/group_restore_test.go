@@ -102,7 +102,7 @@ func writeEarlierManifest(t *testing.T, fs vfs.FS, store *Store, version byte) {
 
 // encodeThirdReleaseManifest returns an unsealed frame of version 5.
 func encodeThirdReleaseManifest(store *Store, loaded *manifest) []byte {
-	const addedSize = 50
+	const addedSize = 67
 	frame := append(framing.BeginFrame(nil), store.encodeManifest(loaded)...)
 	frame[framing.HeaderSize] = saltedFormatVersion
 	return frame[:len(frame)-addedSize]

@@ -74,7 +74,9 @@ func requireSortedReads(t *testing.T, store *Store, filter Filter, stored []Stor
 func TestHistoryOfAnEarlierReleaseIsReadInOrder(t *testing.T) {
 	t.Parallel()
 	timeRange := evidence.Interval{Earliest: startTime.Add(20 * time.Second), Latest: startTime.Add(40 * time.Second)}
-	for seed, filter := range []Filter{{}, {}, {Topics: []string{"halt"}}, {Range: &timeRange}, {Topics: []string{"price"}, Range: &timeRange}} {
+	for seed, filter := range []Filter{
+		{}, {}, {Topics: []string{"halt"}}, {Range: &timeRange}, {Topics: []string{"price"}, Range: &timeRange},
+	} {
 		memory := vfs.NewMem()
 		store := openTestStore(t, memory)
 		requireNoError(t, store.Commit([]Write{{Deliveries: generateLateLinks(uint64(seed))}}))

@@ -174,7 +174,8 @@ func (s *seriesScan) prepareScan(a *archive) error {
 	runs, memtables := a.acquireRuns(math.MaxUint64)
 	releaseRuns(runs)
 	s.recent = slices.Concat(
-		index.SortEntries(a.listAppended(memtables, index.KindSeries)...), index.SortEntries(a.listAppended(memtables, index.KindSeriesTime)...))
+		index.SortEntries(a.listAppended(memtables, index.KindSeries)...),
+		index.SortEntries(a.listAppended(memtables, index.KindSeriesTime)...))
 	if s.isRead = map[uint64]bool{}; s.Filter.Range != nil {
 		s.maxLatest = min(s.maxLatest, max(s.Filter.Range.Latest, s.Filter.Range.Latest.Add(a.roster.Limits.MaxStampWidth)))
 	}
@@ -223,7 +224,8 @@ func (s *seriesScan) listSeries(parts []index.Scanner, maxCount int) (listed []s
 		err := part.ScanTerms(index.KindSeries|s.next, 0, index.KindSeries|last, func(term index.Term, key, value uint64) bool {
 			found := series{
 				seriesID: seriesID{
-					digest: keyDigest{high: term & index.MaxSuffix, low: key &^ seriesTopicMask}, topicBits: key & seriesTopicMask, part: partIndex,
+					digest:    keyDigest{high: term & index.MaxSuffix, low: key &^ seriesTopicMask},
+					topicBits: key & seriesTopicMask, part: partIndex,
 				},
 				latest: min(decodeTime(value), s.maxLatest),
 			}

@@ -207,11 +207,9 @@ func (e *environment) parseManifest(body []byte) (manifest, error) {
 	m.migration.unindexedOpenings = periodfile.Span{First: reader.ReadUint64(), End: reader.ReadUint64()}
 	m.migration.uncheckedEnd, m.unsortedEnd, m.omissionNumber = reader.ReadUint64(), reader.ReadUint64(), reader.ReadUint64()
 	m.isCatchUpPending = reader.ReadBool()
-	if len(reader.GetRemaining()) > 0 {
-		indexVersion, outdated := reader.ReadUint8(), periodfile.Span{First: reader.ReadUint64(), End: reader.ReadUint64()}
-		if indexVersion == searchIndexVersion {
-			m.outdated = outdated
-		}
+	indexVersion, outdated := reader.ReadUint8(), periodfile.Span{First: reader.ReadUint64(), End: reader.ReadUint64()}
+	if indexVersion == searchIndexVersion {
+		m.outdated = outdated
 	}
 	return m, reader.Finish()
 }

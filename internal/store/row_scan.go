@@ -51,7 +51,8 @@ func (s *rowScan) findRows(a *archive, first, end uint64) (rows []row, next uint
 	terms, end, err := s.selectTerms(a, first, end)
 	if err != nil {
 		return nil, 0, err
-	} else if terms != nil && first < end {
+	}
+	if terms != nil && first < end {
 		rows, next, err = s.findByTerms(a, terms, first, end)
 	} else {
 		next = max(min(next, end), first+1) // An unindexed link is a candidate for every filter.

@@ -76,7 +76,8 @@ func (a *archive) indexKeyAndRefs(table *index.Memtable, record *linkRecord, bul
 		table.InsertEntry(index.KindRef|a.hashRef(ref), record.ordinal, sender)
 	}
 	if key := bulletin.GetKey(); key != "" {
-		digest, topicBits, latest := computeKeyDigest(key), uint64(a.hashLabel(bulletin.Topic))&seriesTopicMask, encodeTime(record.stamp.Latest)
+		digest, latest := computeKeyDigest(key), encodeTime(record.stamp.Latest)
+		topicBits := uint64(a.hashLabel(bulletin.Topic)) & seriesTopicMask
 		table.InsertEntry(index.KindKey|a.hashLabel(key), record.ordinal, sender)
 		table.InsertEntry(index.KindSeries|digest.high, digest.low|topicBits, latest)
 		table.InsertEntry(digest.getSeriesTerm(topicBits), ^latest, record.ordinal<<seriesSenderBits|sender)

@@ -19,14 +19,19 @@ import (
 
 var testRef = evidence.Ref{Sender: "node-1", Sequence: 3}
 
-// addKeyAndRef derives them from the random body, and so draws no random number.
+// addKeyAndRef derives them from the random body, and shortens it by their size. So a seed gives the same sizes with or without them.
 func addKeyAndRef(content *evidence.Content) {
-	if len(content.Body) >= 2 {
-		content.Headers = map[string]string{"desk": "a", evidence.KeyHeader: fmt.Sprint("key-", content.Body[0]%(1+content.Body[1]%32))}
-		if content.Body[1] < 16 {
-			content.Refs = []evidence.Ref{{Sender: testRef.Sender, Sequence: 2 + uint64(content.Body[1]%2)}}
-		}
+	const minBodySize = 48
+	if len(content.Body) < minBodySize {
+		return
 	}
+	measureSize := func() int { return len(evidence.AppendBulletin(nil, &evidence.Bulletin{Content: *content})) }
+	size := measureSize()
+	content.Headers = map[string]string{"desk": "a", evidence.KeyHeader: fmt.Sprint("key-", content.Body[0]%(1+content.Body[1]%32))}
+	if content.Body[2] < 32 {
+		content.Refs = []evidence.Ref{{Sender: testRef.Sender, Sequence: 2 + uint64(content.Body[2]%2)}}
+	}
+	content.Body = content.Body[measureSize()-size:]
 }
 
 // searchAllPages returns the result of query's order and mode under filter. Each page is a computation of its own.

@@ -31,7 +31,8 @@ func (s *Search) FindMatches(ctx context.Context, maxCount int) ([]Match, error)
 		}
 		for _, e := range ranges {
 			scan := timeScan{list: list, first: e.first, end: e.end.linkCount, chunkSize: zoneLinkCount}
-			scan.linkScan = linkScan{linkRange: e, maxLatest: s.MaxLatest, visit: func(match *Match, _ *evidence.Bulletin) { list.addMatch(match) }}
+			scan.linkScan = linkScan{linkRange: e, maxLatest: s.MaxLatest}
+			scan.visit = func(match *Match, _ *evidence.Bulletin) { list.addMatch(match) }
 			if err := scan.addMatches(ctx); err != nil {
 				return nil, err
 			}

@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/chromedp/chromedp"
+	"github.com/go-json-experiment/json"
 
 	"github.com/hillcrest-clearing/quorate/client"
 	"github.com/hillcrest-clearing/quorate/evidence"
@@ -77,4 +78,33 @@ func TestSearchTimesNameWholePeriods(t *testing.T) {
 	page.runSearch("from_time", "2027-01-07", "to_time", "2027-01-06")
 	page.waitForText("#search-error", "From (2027-01-07) is after To (2027-01-06): swap them.")
 	page.waitForText("#search-state", "")
+}
+
+func TestSearchForTheLatestOfEachKey(t *testing.T) {
+	node := startFakeNode(t)
+	var query string
+	node.setInterceptor(func(response http.ResponseWriter, request *http.Request) bool {
+		if request.URL.Path != "/v1/bulletins" {
+			return false
+		}
+		node.updateState(func() { query = request.URL.Query().Encode() })
+		record := evidence.Record{Sender: "node-0", Sequence: 1, Content: evidence.Content{Headers: map[string]string{"key": "<b>XYZ"}}}
+		_ = json.MarshalWrite(response, &client.Page{Records: []evidence.Record{record}, OverlappingKeys: []string{"<b>XYZ"}})
+		return true
+	})
+	page := openDashboard(t, node)
+	page.runSearch("as_of", "2027-01-06 14:30")
+	page.waitForText("#search-error", "“Latest as of” needs “Latest for each key” under Show.")
+	page.runSearch("topic", "halt\nresume\n", "topic_prefix", "halt.", "key", "XYZ", "ref", " node-0 #42", "order", "time_desc",
+		"latest_per_key", "true", "as_of", "2027-01-06 14:30")
+	page.waitForText("#search-list .key", "<b>XYZ")
+	page.waitForText("#search-list .pill", "Overlaps the previous one")
+	page.saveScreenshot("latest-per-key")
+	const expected = "as_of=2027-01-06T14%3A30%3A00Z&key=XYZ&latest_per_key=true&limit=50&order=time_desc&ref=node-0%3A42" +
+		"&topic=halt&topic=resume&topic_prefix=halt."
+	node.updateState(func() {
+		if query != expected {
+			t.Errorf("query is %q, expected %q", query, expected)
+		}
+	})
 }

@@ -64,7 +64,10 @@ func (d dataset) getTopic(index int) string {
 }
 
 func (d dataset) buildContent(index int) evidence.Content {
-	return evidence.Content{ID: formatID(index), Topic: d.getTopic(index), Body: load.AppendBody(nil, 1, uint64(index), d.bodySize)}
+	return evidence.Content{
+		ID: formatID(index), Topic: d.getTopic(index), Headers: map[string]string{evidence.KeyHeader: formatKey(d.getKey(index))},
+		Body: load.AppendBody(nil, 1, uint64(index), d.bodySize),
+	}
 }
 
 // checkRecord fails unless record is the bulletin at index.

@@ -51,7 +51,7 @@ func (m *measurement) measureCluster(ctx context.Context, executable, directory 
 		return err
 	}
 	m.results.addCell("data directory", fmt.Sprintf("%d MiB", datadir.MeasureSize(m.nodes[0].settings.DataDirectory)>>20))
-	for _, measure := range []func(context.Context) error{m.measureRestarts, m.measureReads, m.measureCatchUp} {
+	for _, measure := range []func(context.Context) error{m.measureRestarts, m.measureLatest, m.measureReads, m.measureCatchUp} {
 		if err := measure(ctx); err != nil {
 			return err
 		}
@@ -142,6 +142,7 @@ func (m *measurement) listReadKinds() []readKind {
 		newQueryKind("sender", func(int) filter { return filter{sender: quietSender} }),
 		newQueryKind("common topic", func(int) filter { return filter{topic: topicCommon} }),
 		newQueryKind("rare topic", func(int) filter { return filter{topic: topicRare} }),
+		newQueryKind("key", func(index int) filter { return filter{key: formatKey(d.getKey(index))} }),
 		newQueryKind("time", func(index int) filter { return addRange(filter{}, index) }),
 		newQueryKind("time, no match", func(index int) filter { return addRange(filter{}, d.getBulletinCount()+index) }),
 		newQueryKind("sender and time", func(index int) filter { return addRange(filter{sender: quietSender}, index) }),

@@ -33,7 +33,7 @@ type read struct {
 
 // filter selects bulletins. Its zero value selects all.
 type filter struct {
-	sender, id, topic string
+	sender, id, topic, key string
 	// The time range covers the blocks from firstBlock up to endBlock. It is absent if endBlock is 0.
 	firstBlock, endBlock int
 }
@@ -50,6 +50,7 @@ func (f filter) formatRequest() (query string, flags []string) {
 	addParameter("sender", f.sender)
 	addParameter("id", f.id)
 	addParameter("topic", f.topic)
+	addParameter("key", f.key)
 	if f.endBlock > 0 { // The stamps are much narrower than blockInterval.
 		addParameter("from_time", getBlockTime(f.firstBlock).String())
 		addParameter("to_time", getBlockTime(f.endBlock-1).String())
@@ -71,7 +72,8 @@ func (d dataset) findMatches(f filter) (indexes []int) {
 		matchesSender[sender] = f.sender == "" || f.sender == localcluster.FormatMemberName(sender)
 	}
 	for index := first; index < end && len(indexes) < pageSize; index++ {
-		if sender, _ := locateBulletin(index); matchesSender[sender] && (f.topic == "" || f.topic == d.getTopic(index)) {
+		if sender, _ := locateBulletin(index); matchesSender[sender] && (f.topic == "" || f.topic == d.getTopic(index)) &&
+			(f.key == "" || f.key == formatKey(d.getKey(index))) {
 			indexes = append(indexes, index)
 		}
 	}

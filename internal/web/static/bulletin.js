@@ -17,14 +17,17 @@ function createPreview({ body, body_base64: base64 = "" }) {
 /**
  * @param {Client} client
  * @param {Bulletin} bulletin
+ * @param {boolean} overlapsPrevious True if its interval overlaps that of the previous bulletin with its key.
  */
-export function createBulletinItem(client, bulletin) {
+export function createBulletinItem(client, bulletin, overlapsPrevious = false) {
   const { date, time, errorBound } = formatInterval(bulletin.interval);
   const metadata = createElement(
     "span",
     "metadata",
     createElement("strong", "", formatReference(bulletin)),
     bulletin.topic && createUserText("span", "tag", bulletin.topic),
+    bulletin.headers?.key && createUserText("span", "tag key", bulletin.headers.key),
+    overlapsPrevious ? createElement("span", "pill warning", "Overlaps the previous one") : "",
     bulletin.id && createUserText("span", "muted code", bulletin.id),
     createElement("time", "muted number", `${date} ${time} ${errorBound}`),
   );

@@ -27,6 +27,8 @@ class Query {
   hasLost = false;
   /** The trusted time by which the node had every bulletin, as of the first page. */
   completeThrough = "";
+  /** @type {Set<string | undefined>} The keys whose last two intervals overlap. */
+  overlappingKeys = new Set();
 
   /**
    * @param {Client} client
@@ -45,11 +47,12 @@ class Query {
       this.mayBePartial ||= !page.complete_through;
       this.hasLost ||= Boolean(page.lost);
       this.completeThrough ||= page.complete_through ?? "";
+      for (const key of page.overlapping_keys ?? []) this.overlappingKeys.add(key);
       this.hasMore = Boolean(page.next_page_token);
       if (page.next_page_token) this.#parameters.set("page_token", page.next_page_token);
       else this.#parameters.delete("page_token");
       if (page.bulletins.length > 0) return page.bulletins;
-      // Spaces around an ID or a topic are valid, but are more likely a result of copying.
+      // Spaces around an ID, a key or a topic are valid, but are more likely a result of copying.
       if (!this.hasMore && this.resultCount === 0 && trimParameters(this.#parameters)) this.hasMore = this.isTrimmed = true;
     }
     return [];
@@ -134,7 +137,7 @@ export class Search {
       setText(this.#state, query.resultCount > 0 ? describeCount(query) : "Search failed");
       return;
     }
-    const items = result.map((bulletin) => createBulletinItem(this.#client, bulletin));
+    const items = result.map((bulletin) => createBulletinItem(this.#client, bulletin, query.overlappingKeys.has(bulletin.headers?.key)));
     this.#list.append(...items);
     if (document.activeElement === this.#moreButton) (items[0] ?? this.#list.lastElementChild)?.querySelector("button")?.focus();
     this.#moreButton.hidden = !query.hasMore;
@@ -142,6 +145,6 @@ export class Search {
     setText(this.#state, describeCount(query));
     const cause = query.hasLost ? "The group may have lost matching bulletins at a restore from backups." : "";
     const completeness = query.mayBePartial ? cause : `Complete through ${query.completeThrough.slice(0, 19).replace("T", " ")} UTC.`;
-    setText(this.#scope, `${completeness}${query.isTrimmed ? " Spaces around the topic and the ID were ignored." : ""}`);
+    setText(this.#scope, `${completeness}${query.isTrimmed ? " Spaces around the topics, the key and the ID were ignored." : ""}`);
   }
 }

@@ -27,10 +27,17 @@ function parseTime(label, text, isEnd) {
 export function readParameters(form) {
   const fields = new FormData(form);
   const parameters = new URLSearchParams();
-  for (const name of ["sender", "topic", "id"]) {
+  for (const name of ["sender", "topic_prefix", "key", "id", "order", "latest_per_key"]) {
     if (fields.get(name)) parameters.set(name, String(fields.get(name)));
   }
-  const [fromText, toText] = ["from_time", "to_time"].map((name) => String(fields.get(name)).trim());
+  for (const topic of String(fields.get("topic")).split(/\r?\n/)) {
+    if (topic) parameters.append("topic", topic);
+  }
+  const [ref, asOfText, fromText, toText] = ["ref", "as_of", "from_time", "to_time"].map((name) => String(fields.get(name)).trim());
+  // The page shows a bulletin as "SENDER #SEQUENCE".
+  if (ref) parameters.set("ref", ref.replace(/[\s:#]+/, ":"));
+  if (asOfText && !parameters.has("latest_per_key")) throw new RangeError("“Latest as of” needs “Latest for each key” under Show.");
+  if (asOfText) parameters.set("as_of", parseTime("Latest as of", asOfText, false));
   const from = fromText && parseTime("From", fromText, false);
   const to = toText && parseTime("To", toText, true);
   if (from && to && Date.parse(from) > Date.parse(to) + (to.includes(".") ? 0 : 999)) {
@@ -48,6 +55,9 @@ export function readParameters(form) {
  */
 export function trimParameters(parameters) {
   const padded = [...parameters].filter(([, value]) => value !== value.trim() && value.trim() !== "");
-  for (const [name, value] of padded) parameters.set(name, value.trim());
+  for (const [name, value] of padded) {
+    parameters.delete(name, value);
+    parameters.append(name, value.trim());
+  }
   return padded.length > 0;
 }
