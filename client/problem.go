@@ -19,6 +19,7 @@ const (
 	CodeInvalidRequest     Code = "invalid_request"     // 400
 	CodeUnauthorized       Code = "unauthorized"        // 401: the token is missing or unknown
 	CodeForbidden          Code = "forbidden"           // 403: the token is read-only
+	CodeReadOnly           Code = "read_only"           // 403: the node is a follower
 	CodeNotFound           Code = "not_found"           // 404: unknown path, member or round
 	CodeNotDelivered       Code = "not_delivered"       // 404: no honest node had delivered it by CompleteThrough
 	CodeMethodNotAllowed   Code = "method_not_allowed"  // 405

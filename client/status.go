@@ -8,7 +8,7 @@ import (
 
 // Status is one node's view of itself and of the group.
 type Status struct {
-	// Member is the name of the node that answered.
+	// Member is the name of the node that answered, or empty for a follower.
 	Member       string          `json:"member"`
 	RosterDigest evidence.Digest `json:"roster_digest"`
 	// Epoch is that of the roster with RosterDigest.
@@ -30,6 +30,8 @@ type Status struct {
 	DuplicateKey bool `json:"duplicate_key"`
 	// Problems are in descending order of severity.
 	Problems []Diagnosis `json:"problems"`
+	// Upstreams is empty unless the node is a follower, which knows nothing of the fault margin, the peers and the time.
+	Upstreams []UpstreamStatus `json:"upstreams,omitempty"`
 	// Peers are all members but this one, in roster order.
 	Peers []PeerStatus `json:"peers"`
 	// Senders are all members, in roster order.
@@ -91,6 +93,14 @@ type PeerStatus struct {
 	// DuplicateKey is true while two processes are connected with the member's key.
 	DuplicateKey bool `json:"duplicate_key"`
 	// LastError is the most recent failure of the connection, if it is not reachable.
+	LastError string `json:"last_error,omitempty"`
+}
+
+// UpstreamStatus is the state of one node from which a follower may copy the history.
+type UpstreamStatus struct {
+	URL   string `json:"url"`
+	InUse bool   `json:"in_use"`
+	// LastError is why the follower has left that node. It stays until the follower is live through it again.
 	LastError string `json:"last_error,omitempty"`
 }
 

@@ -67,11 +67,14 @@ func (b *Batch) getRange() SequenceRange {
 	return SequenceRange{First: b.FirstSequence, Last: b.GetLastSequence()}
 }
 
+// NoExporter is the Exporter of a follower's export. Nobody signs that, so only its checkpoints show that it is complete.
+const NoExporter = 0xffff
+
 // ExportManifest declares what an export holds.
 type ExportManifest struct {
 	// Version is the document version of a verified export. The writer ignores it.
 	Version int
-	// Exporter is the member that signs the export.
+	// Exporter is the member that signs the export or, in a two-phase epoch, NoExporter.
 	Exporter int
 	// WithholdsBodies replaces each salt and body with their commitment.
 	WithholdsBodies bool
@@ -118,7 +121,10 @@ func appendManifest(buffer []byte, manifest *ExportManifest) []byte {
 
 func (r *Roster) parseManifest(version int, body []byte) (ExportManifest, error) {
 	reader := codec.NewReader(body)
-	manifest := ExportManifest{Version: version, Exporter: r.ReadMember(reader), WithholdsBodies: reader.ReadBool()}
+	manifest := ExportManifest{Version: version, Exporter: int(reader.ReadUint16()), WithholdsBodies: reader.ReadBool()}
+	if manifest.Exporter >= len(r.Members) && (manifest.Exporter != NoExporter || !r.IsTwoPhase()) {
+		reader.Failf("exporter is member %d, roster has %d members", manifest.Exporter, len(r.Members))
+	}
 	if reader.ReadBool() {
 		manifest.TimeRange = new(ReadInterval(reader))
 	}
@@ -137,6 +143,9 @@ func (r *Roster) parseManifest(version int, body []byte) (ExportManifest, error)
 	}
 	if expected := r.computeDocumentVersion(manifest.Period); max(version, DocumentVersion) != expected {
 		reader.Failf("format version is %d, expected %d with this roster and these checkpoints", version, expected)
+	}
+	if manifest.Exporter == NoExporter && manifest.CompleteThrough != nil {
+		reader.Failf("export has complete_through and no exporter, expected both or only an exporter")
 	}
 	hasClaim := manifest.Exporter != 0 || manifest.WithholdsBodies || manifest.TimeRange != nil || manifest.CompleteThrough != nil
 	if manifest.IsArchive && hasClaim {

@@ -66,10 +66,14 @@ type zeroSigner struct{}
 func (zeroSigner) Sign([]byte) Signature { return Signature{} }
 
 // WriteExport writes an export with one of manifests for each epoch of f, which the group has adopted. writeDeliveries passes
-// the deliveries of the epoch at index to write, as ExportWriter.Write requires. signer has the last exporter's node key.
+// the deliveries of the epoch at index to write, as ExportWriter.Write requires.
+// signer has the last exporter's node key, or is nil for NoExporter.
 func (f *RosterFile) WriteExport(
 	output io.Writer, manifests []ExportManifest, signer Signer, writeDeliveries func(index int, write func(Delivery) error) error,
 ) error {
+	if signer == nil {
+		signer = zeroSigner{}
+	}
 	gaps := f.ListGaps()
 	writePart := func(output io.Writer, index int, roster *Roster, signer Signer) error {
 		writer, err := roster.NewExportWriter(output, manifests[index], signer)
@@ -288,7 +292,7 @@ func readEvidenceRosters(bodies *frameBodyReader) ([]RosterJSON, error) {
 func requireZeroSignature(frames *frameReader, _ *ExportManifest) error {
 	signature, err := frames.readBytes(len(Signature{}))
 	if err == nil && Signature(signature) != (Signature{}) {
-		return errors.New("the part or archive file has a signature, expected 64 zero bytes")
+		return errors.New("the part, archive file or follower's export has a signature, expected 64 zero bytes")
 	}
 	return err
 }

@@ -204,6 +204,9 @@ func (v *exportVerifier) consumeSegment(segment *exportSegment) error {
 }
 
 func (r *Roster) verifyExportEnd(frames *frameReader, tag Tag, exporter int) error {
+	if exporter == NoExporter {
+		return cmp.Or(requireZeroSignature(frames, nil), frames.requireEnd())
+	}
 	signature, err := frames.readBytes(len(Signature{}))
 	if err != nil {
 		return err

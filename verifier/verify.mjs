@@ -952,7 +952,9 @@ const formatCompleteness = (proven) => !proven ? ["no checkpoint proves that the
 
 /** @param {Roster} roster @param {Reader} reader @param {number} version */
 function readManifest(roster, reader, version) {
-  const [exporter, withholdsBodies] = [roster.readMember(reader), reader.readUint("flag", 1, 0, 1) === 1];
+  const [exporterIndex, withholdsBodies] = [reader.readUint("exporter", 2), reader.readUint("flag", 1, 0, 1) === 1];
+  const exporter = exporterIndex === 0xffff && roster.isTwoPhase ? null : exporterIndex;
+  check(exporter === null || exporter < roster.names.length, "exporter is no member");
   const timeRange = reader.readUint("flag", 1, 0, 1) === 1 && reader.readInterval();
   const completeThrough = version > 1 && reader.readUint("flag", 1, 0, 1) === 1 ? reader.readTime() : null;
   /** @type {Coverage[]} */
@@ -961,7 +963,8 @@ function readManifest(roster, reader, version) {
     return { first, last: reader.readUint("last", 8, first, first && Number.MAX_SAFE_INTEGER), lastConfirmed: 0, isComplete: first === 0, skipped: [] };
   });
   const isArchive = version > 1 && reader.readUint("flag", 1, 0, 1) === 1;
-  check(!isArchive || !(exporter || withholdsBodies || timeRange || completeThrough !== null), "archive file has a statement, and nobody signs it");
+  check(exporter !== null || completeThrough === null, "export has complete_through, and nobody signs it");
+  check(!isArchive || !(exporterIndex || withholdsBodies || timeRange || completeThrough !== null), "archive file has a statement, and nobody signs it");
   const checkpoints = buildArray(version > 1 ? reader.readUint("checkpoint count", 1, 0, 2) : 0, () => readCheckpoint(roster, reader, version));
   requireEqual("format version", Math.max(version, 2), roster.isTwoPhase || checkpoints.some(({ digests, pinProof }) => digests || pinProof) ? 3 : 2);
   const end = checkpoints.at(-1);
@@ -1056,9 +1059,9 @@ class Frames {
     this.remainder = this.remainder.subarray(size);
     return bytes;
   };
-  /** @param {Roster} roster @param {number} tag @param {number | null} exporter null for an archive file */
+  /** @param {Roster} roster @param {number} tag @param {number | null} exporter null for an archive file or a follower's export */
   verifyEnd(roster, tag, exporter) {
-    if (exporter === null) check(this.readExactly(64).equals(Buffer.alloc(64)), "signature of an archive file is not zero");
+    if (exporter === null) check(this.readExactly(64).equals(Buffer.alloc(64)), "signature of a file without an exporter is not zero");
     else roster.verifySignature(exporter, concatBytes(roster.encodePrefix(tag), this.checksum), this.readExactly(64));
     check(this.readInput(1).length === 0, "data follows the signature");
   }
@@ -1259,7 +1262,7 @@ function runCommand(args) {
     check(paths.length === 2, "usage: node verify.mjs [--cutoff TIME] [--require-complete] ROSTER FILE", "unreadable");
     const [cutoff, report] = [values.cutoff === undefined ? null : parseCutoff(values.cutoff), new CutoffReport()];
     const roster = readRoster(readFileSync(paths[0]));
-    const { completeThrough, proven, timeRange, unconfirmed = [], outside = [] } = verifyFile(roster, paths[1], (bulletin) => {
+    const { exporter, completeThrough, proven, timeRange, unconfirmed = [], outside = [] } = verifyFile(roster, paths[1], (bulletin) => {
       const verdict = cutoff === null ? undefined : compareWithCutoff(roster, bulletin, cutoff);
       if (verdict) report.addBulletin(bulletin, verdict);
       printLine(JSON.stringify({ ...bulletin.record, release: bulletin.release ? formatInterval(bulletin.release) : undefined, cutoff: verdict }));
@@ -1268,7 +1271,8 @@ function runCommand(args) {
     formatRanges(subtractRanges(outside, unconfirmed), "confirmed, outside the retained history").forEach(printLine);
     formatRanges(intersectRanges(outside, unconfirmed), "certified, outside the retained history").forEach(printLine);
     if (completeThrough !== undefined) {
-      printLine(completeThrough === null ? "the export may be partial" : `the exporter states that the export is complete through ${formatTime(completeThrough)}`);
+      if (exporter === null && proven) printLine("nobody signs the export: only its checkpoints show that it is complete");
+      else printLine(completeThrough === null ? "the export may be partial" : `the exporter states that the export is complete through ${formatTime(completeThrough)}`);
       formatCompleteness(proven ?? null).forEach(printLine);
     }
     const exceedsPeriod = proven && timeRange && !enclosesRange(proven, timeRange);

@@ -31,6 +31,7 @@ func newNodeCommand() *cobra.Command {
 		Short: "Run one node in the foreground",
 		Long: `Run one node until SIGTERM or SIGINT, then exit with 0. Invalid settings exit with 2, and so
 does a data directory of another format version, roster or member. SIGHUP is ignored.
+With follow, the node needs no key and no time source, and serves a verified copy of the history.
 
 Each flag below, except --config and --check, is also a key of the settings file: --data-dir
 is data_dir. The flag wins. Default paths and the file's paths are relative to the file.`,
@@ -89,8 +90,11 @@ func checkNode(command *cobra.Command, configPath string) error {
 		return exitError{code: getNodeExitCode(err), err: err}
 	}
 	output := command.OutOrStdout()
-	fmt.Fprintf(output, "The settings are valid for member %s of roster %s.\n",
-		settings.Roster.Members[settings.Self].Name, settings.Roster.GetDigest())
+	role := "member " + settings.GetName()
+	if settings.IsFollower() {
+		role = "a follower"
+	}
+	fmt.Fprintf(output, "The settings are valid for %s of roster %s.\n", role, settings.Roster.GetDigest())
 	if inspection.IsLocked {
 		fmt.Fprintf(output, "A running node uses %s. Another can start only after it stops.\n", settings.DataDirectory)
 	}

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -49,6 +50,7 @@ what to do about it. The exit code is 0 whenever the node answers.`,
 		if isMember(status) {
 			printMembers(table, status, listsAll || status.MemberCount <= maxListedMemberCount)
 		}
+		printUpstreams(table, status.Upstreams)
 		printProblems(table, status.Problems)
 		return table.Flush()
 	})
@@ -57,7 +59,7 @@ what to do about it. The exit code is 0 whenever the node answers.`,
 
 // isMember reports whether the node's key is in the group's roster. Otherwise it has no connections, and knows nothing of the members.
 func isMember(status *client.Status) bool {
-	return !slices.ContainsFunc(status.Problems, func(problem client.Diagnosis) bool {
+	return len(status.Upstreams) == 0 && !slices.ContainsFunc(status.Problems, func(problem client.Diagnosis) bool {
 		return problem.Code == "epoch_pending" || problem.Code == "key_removed"
 	})
 }
@@ -75,7 +77,7 @@ func printSummary(output io.Writer, status *client.Status) {
 		margin = fmt.Sprintf("at least %s must recover", terminal.FormatCount(-status.FaultMargin, "member"))
 	}
 	storage := &status.Storage
-	fmt.Fprintf(output, "Node\t%s, %s\n", status.Member, readiness)
+	fmt.Fprintf(output, "Node\t%s, %s\n", cmp.Or(status.Member, "follower"), readiness)
 	if isMember(status) {
 		fmt.Fprintf(output, "Group\t%s, quorum %d, relay %s, epoch %d\n",
 			terminal.FormatCount(status.MemberCount, "member"), status.QuorumSize, status.Relay, status.Epoch)
@@ -84,7 +86,11 @@ func printSummary(output io.Writer, status *client.Status) {
 			fmt.Fprintf(output, "Not counted\t%s\n", terminal.Escape(strings.Join(status.FailedMembers, ", ")))
 		}
 	}
-	fmt.Fprintf(output, "Trusted time\t%s\n", trustedTime)
+	if len(status.Upstreams) == 0 {
+		fmt.Fprintf(output, "Trusted time\t%s\n", trustedTime)
+	} else {
+		fmt.Fprintf(output, "Group\t%s, epoch %d\n", terminal.FormatCount(status.MemberCount, "member"), status.Epoch)
+	}
 	fmt.Fprintf(output, "Storage\t%s, %s used, %s free%s\n", terminal.FormatCount(storage.BulletinCount, "bulletin"),
 		formatByteCount(float64(storage.UsedBytes)), formatByteCount(float64(storage.FreeBytes)),
 		formatDiskLifetime(storage.SecondsUntilFull))
@@ -125,6 +131,16 @@ func printMembers(output io.Writer, status *client.Status, listsAll bool) {
 	if !listsAll {
 		fmt.Fprintf(output, "\n--all also lists the %s without problems.\n",
 			terminal.FormatCount(status.MemberCount-len(hasProblem), "member"))
+	}
+}
+
+func printUpstreams(output io.Writer, upstreams []client.UpstreamStatus) {
+	for _, upstream := range upstreams {
+		state := "not in use"
+		if upstream.InUse {
+			state = "in use"
+		}
+		fmt.Fprintf(output, "Upstream\t%s, %s\n", terminal.Escape(upstream.URL), state)
 	}
 }
 

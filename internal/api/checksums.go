@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/hillcrest-clearing/quorate/client"
+	"github.com/hillcrest-clearing/quorate/evidence"
 	"github.com/hillcrest-clearing/quorate/internal/history"
 	"github.com/hillcrest-clearing/quorate/internal/store"
 	"github.com/hillcrest-clearing/quorate/internal/timeslice"
@@ -135,7 +136,10 @@ func (c *checksumCheck) compareRecords(ctx context.Context) error {
 	c.interim.reportProgress()
 	ctx, cancel := context.WithTimeout(ctx, positionCheckTimeout)
 	defer cancel()
-	records := c.server.getBackend().FetchRecords(ctx, unreadable)
+	var records map[int]evidence.Record
+	if c.server.follower == nil {
+		records = c.server.getBackend().FetchRecords(ctx, unreadable)
+	}
 	for _, sender := range slices.Sorted(maps.Keys(unreadable)) {
 		if record, isFetched := records[sender]; isFetched {
 			if err := c.compareChecksum(sender, client.ComputeChecksum(&record)); err != nil {

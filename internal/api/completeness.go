@@ -53,7 +53,7 @@ func (s *Server) setCompleteness(ctx context.Context, query *parameters, mustBeC
 		query.completeness = &client.Completeness{CompleteThrough: &completeThrough}
 	case query.readBool("allow_stale"):
 		query.completeness = &client.Completeness{MayBePartial: true}
-	case errors.Is(err, nodeerror.ErrNoQuorum) && s.getBackend().GetHealth().CaughtUp:
+	case errors.Is(err, nodeerror.ErrNoQuorum) && s.getSource().GetHealth().CaughtUp:
 		return newProblem(client.CodeNoQuorum, "%v, %s", err, hint)
 	default:
 		return newProblem(client.CodeCatchingUp, "the node has not caught up with its peers, or has no trusted time, %s", hint)
@@ -66,7 +66,7 @@ func (s *Server) getCompleteThrough(ctx context.Context, mustBeCurrent bool) (ev
 	ctx, cancel := context.WithTimeout(ctx, defaultWaitTimeout)
 	defer cancel()
 	if mustBeCurrent {
-		return s.getBackend().WaitUntilComplete(ctx)
+		return s.getSource().WaitUntilComplete(ctx)
 	}
-	return s.getBackend().GetCompleteThrough(ctx)
+	return s.getSource().GetCompleteThrough(ctx)
 }

@@ -51,11 +51,10 @@ func (s *Server) checkSenderConflicts(ctx context.Context, filter string) error 
 
 // checkConfirmedConflicts takes a filter with names that commas separate. An empty one selects all senders.
 func (s *Server) checkConfirmedConflicts(filter string) error {
-	backend := s.getBackend()
-	if !backend.GetHealth().HasConflict {
+	if !s.getSource().GetHealth().HasConflict {
 		return nil
 	}
-	for _, conflict := range backend.GetStatus().Conflicts {
+	for _, conflict := range s.getBackend().GetStatus().Conflicts {
 		name := s.history.ListSenderNames()[conflict.Sender]
 		if conflict.IsConfirmed && (filter == "" || slices.Contains(strings.Split(filter, ","), name)) {
 			return newProblem(client.CodeStorageUnavailable,
@@ -68,7 +67,7 @@ func (s *Server) checkConfirmedConflicts(filter string) error {
 // waitForComparison delays a read while node.Health.IsComparing.
 func (s *Server) waitForComparison(ctx context.Context) error {
 	const pollInterval = 10 * time.Millisecond
-	hasCompared := func() bool { return !s.getBackend().GetHealth().IsComparing }
+	hasCompared := func() bool { return !s.getSource().GetHealth().IsComparing }
 	if hasCompared() {
 		return nil
 	}

@@ -73,6 +73,10 @@ func diagnoseProblems(status *client.Status, state *snapshot, self int) []client
 		d.diagnoseSources()
 		d.diagnoseMargin()
 	}
+	return d.sortProblems()
+}
+
+func (d *diagnoser) sortProblems() []client.Diagnosis {
 	// "error" sorts before "warning".
 	slices.SortStableFunc(d.problems, func(a, b client.Diagnosis) int { return cmp.Compare(a.Severity, b.Severity) })
 	return d.problems

@@ -46,7 +46,8 @@ func (s *Server) handleExport(response http.ResponseWriter, request *http.Reques
 
 // planExport returns the intersection of the requested senders, sequences and times with what is delivered.
 func (s *Server) planExport(ctx context.Context, query *parameters) (*exportPlan, error) {
-	plan := &exportPlan{backend: s.getBackend(), common: evidence.ExportManifest{WithholdsBodies: query.readBool("withhold_bodies")}}
+	plan := &exportPlan{source: s.getSource(), common: evidence.ExportManifest{WithholdsBodies: query.readBool("withhold_bodies")}}
+	plan.member, _ = plan.source.(Backend)
 	senders := query.readSenderSet()
 	first, last := query.readPositiveInteger("from_sequence", 1), query.readPositiveInteger("to_sequence", evidence.MaxSequence)
 	if first > last {
@@ -56,7 +57,7 @@ func (s *Server) planExport(ctx context.Context, query *parameters) (*exportPlan
 		plan.common.TimeRange = &timeRange
 	}
 	mustProve, allowsStale := query.readBool("prove_complete"), query.readBool("allow_stale")
-	hasSequenceBound, parts, roster := first > 1 || last < evidence.MaxSequence, s.history.ListParts(), plan.backend.GetRoster()
+	hasSequenceBound, parts, roster := first > 1 || last < evidence.MaxSequence, s.history.ListParts(), plan.source.GetRoster()
 	switch {
 	case query.err != nil:
 		return nil, query.err
@@ -96,7 +97,10 @@ func (s *Server) planExport(ctx context.Context, query *parameters) (*exportPlan
 		return nil, toStorageProblem(gaps[0])
 	}
 	query.reportGaps(append(gaps, plan.listGapsIn(plan.ranges)...))
-	if plan.common.CompleteThrough = query.completeness.CompleteThrough; !mustProve {
+	if plan.member != nil { // Only a signature makes it a statement.
+		plan.common.CompleteThrough = query.completeness.CompleteThrough
+	}
+	if !mustProve {
 		return plan, nil
 	} else if plan.period == nil {
 		return nil, newCheckpointProblem(nodeerror.ErrCatchingUp)
@@ -125,7 +129,7 @@ func (p *parameters) readSenderSet() []bool {
 // serveDownload sends what writeFile writes. If that fails after the response has begun, it
 // aborts the connection, so that the client cannot take the part for the whole.
 func (s *Server) serveDownload(response http.ResponseWriter, request *http.Request, writeFile func(io.Writer) error) error {
-	response.Header().Set("Content-Type", "application/octet-stream")
+	response.Header()["Content-Type"] = binaryContentType
 	output := &downloadWriter{response: response}
 	err := writeFile(output)
 	if err == nil {

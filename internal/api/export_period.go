@@ -70,9 +70,16 @@ func (p *exportPeriod) requireEnclosure(selected *evidence.Interval, hasEnd bool
 		name, bound, p.end.Earliest)
 }
 
+func (p *exportPlan) getTime() (now evidence.Interval, hasTime bool) {
+	if p.member == nil {
+		return now, false
+	}
+	return p.member.GetTimekeeper().GetInterval()
+}
+
 // waitForCurrentSecond waits for the end of the time range if that is within a second: to_time without a fraction names a whole one.
 func (p *exportPlan) waitForCurrentSecond(ctx context.Context) {
-	now, hasTime := p.backend.GetTimekeeper().GetInterval()
+	now, hasTime := p.getTime()
 	if end := cmp.Or(p.common.TimeRange, &allTime).Latest; hasTime && now.Latest < end && end <= now.Latest.Add(time.Second) {
 		timeslice.GetTask(ctx).ReleaseSlice()
 		wait.ForDuration(ctx, time.Duration(end-now.Earliest))
@@ -81,7 +88,7 @@ func (p *exportPlan) waitForCurrentSecond(ctx context.Context) {
 
 func (p *exportPlan) findCheckpoint(ctx context.Context, search checkpoint.Search) epochCheckpoint {
 	timeslice.GetTask(ctx).ReleaseSlice()
-	found, part := p.backend.FindCheckpoint(ctx, search)
+	found, part := p.source.FindCheckpoint(ctx, search)
 	return epochCheckpoint{Checkpoint: found, part: part}
 }
 
@@ -137,7 +144,7 @@ func (p *exportPlan) findEnd(ctx context.Context, search checkpoint.Search) (epo
 // restore of the group has lost, whose sequences were reused. A stamp after the present is wrong itself, and refutes nothing.
 // A bulletin that this node's start has skipped counts as later if it may be.
 func (p *exportPlan) coversLaterBulletin(ctx context.Context, start epochCheckpoint) (bool, error) {
-	now, hasTime := p.backend.GetTimekeeper().GetInterval()
+	now, hasTime := p.getTime()
 	for member, length := range start.Lengths {
 		stamp, err := start.part.Store.FindInterval(ctx, member, length.LastSequence)
 		switch {
@@ -177,7 +184,7 @@ func (p *exportPlan) collectEnd(ctx context.Context) (epochCheckpoint, error) {
 	timeslice.GetTask(ctx).ReleaseSlice()
 	waitContext, cancel := context.WithTimeout(ctx, defaultWaitTimeout)
 	defer cancel()
-	signed, err := p.backend.CollectCheckpoint(waitContext)
+	signed, err := p.source.CollectCheckpoint(waitContext)
 	end := epochCheckpoint{Checkpoint: signed, part: p.parts[len(p.parts)-1]}
 	if err == nil {
 		err = end.part.File.CheckCheckpointBounds(end.part.File.Roster, signed)
@@ -198,7 +205,7 @@ func (p *exportPlan) collectEnd(ctx context.Context) (epochCheckpoint, error) {
 func (p *exportPlan) findPeriod(ctx context.Context, allowsStale bool) (period *exportPeriod, err error) {
 	period = &exportPeriod{}
 	// A prompt release follows the interval by at most a block lifetime, and a checkpoint proves releases up to one before it.
-	timeRange, margin := p.common.TimeRange, 2*p.backend.GetRoster().Limits.BlockLifetime
+	timeRange, margin := p.common.TimeRange, 2*p.source.GetRoster().Limits.BlockLifetime
 	if timeRange != nil && timeRange.Latest < evidence.Time(math.MaxInt64).Add(-margin) {
 		if period.end, err = p.findEnd(ctx, checkpoint.Search{Limit: timeRange.Latest.Add(margin), IsForward: true}); err != nil {
 			return nil, err

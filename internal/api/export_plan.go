@@ -16,8 +16,10 @@ import (
 
 // exportPlan is the content of an export, before it is divided among the epochs.
 type exportPlan struct {
-	backend Backend
-	// parts ends with the epoch of backend, whose key signs the export.
+	source Source
+	// member is source, or nil if that is a follower.
+	member Backend
+	// parts ends with the epoch of source.
 	parts []*history.Part
 	// common has the fields that the manifests of all parts share.
 	common evidence.ExportManifest
@@ -205,9 +207,14 @@ func (p *exportPlan) writeExport(ctx context.Context, output io.Writer) error {
 		manifests[index] = p.common
 		manifests[index].Period, manifests[index].Ranges = p.period.selectCheckpoints(part), p.listPartRanges(index)
 	}
-	manifests[len(manifests)-1].Exporter = p.backend.GetSelf()
+	var signer evidence.Signer
+	if last := &manifests[len(manifests)-1]; p.member != nil {
+		last.Exporter, signer = p.member.GetSelf(), p.member.GetSigner()
+	} else {
+		last.Exporter = evidence.NoExporter
+	}
 	writeDeliveries := func(index int, write func(evidence.Delivery) error) error {
 		return p.writePartLinks(ctx, index, &manifests[index], write)
 	}
-	return p.parts[len(p.parts)-1].File.WriteExport(output, manifests, p.backend.GetSigner(), writeDeliveries)
+	return p.parts[len(p.parts)-1].File.WriteExport(output, manifests, signer, writeDeliveries)
 }

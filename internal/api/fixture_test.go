@@ -19,6 +19,7 @@ import (
 
 	"github.com/hillcrest-clearing/quorate/client"
 	"github.com/hillcrest-clearing/quorate/evidence"
+	"github.com/hillcrest-clearing/quorate/internal/attestation"
 	"github.com/hillcrest-clearing/quorate/internal/checkpoint"
 	"github.com/hillcrest-clearing/quorate/internal/clock"
 	"github.com/hillcrest-clearing/quorate/internal/counter"
@@ -83,6 +84,10 @@ func (b *testBackend) GetSelf() int                       { return 0 }
 func (b *testBackend) GetCollector() prometheus.Collector { return prometheus.NewRegistry() }
 
 func (b *testBackend) GetRosterFile() *evidence.RosterFile { return b.GetHistory().GetLastPart().File }
+
+func (b *testBackend) RequestAttestation(context.Context, attestation.Nonce) (*attestation.Attestation, error) {
+	return nil, nodeerror.ErrNoQuorum
+}
 
 func (b *testBackend) ApplyRoster(context.Context, *evidence.RosterFile) error {
 	return evidence.ErrTwoSuccessors

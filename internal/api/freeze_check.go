@@ -31,7 +31,7 @@ func (s *Server) joinLivenessCheck() *livenessCheck {
 	if checks.next == nil {
 		check := &livenessCheck{done: make(chan struct{})}
 		checks.next = check
-		time.AfterFunc(max(progressInterval, broadcast.ComputeMaxLag(s.getBackend().GetRoster())*2/5), func() {
+		time.AfterFunc(max(progressInterval, broadcast.ComputeMaxLag(s.getSource().GetRoster())*2/5), func() {
 			checks.mutex.Lock()
 			checks.next = nil
 			checks.mutex.Unlock()
@@ -44,7 +44,7 @@ func (s *Server) joinLivenessCheck() *livenessCheck {
 
 // limitConfirmation adds the time within which the peers of a live node answer.
 func (s *Server) limitConfirmation(ctx context.Context) (context.Context, context.CancelFunc) {
-	return context.WithTimeout(ctx, broadcast.ComputeMaxLag(s.getBackend().GetRoster())/2)
+	return context.WithTimeout(ctx, broadcast.ComputeMaxLag(s.getSource().GetRoster())/2)
 }
 
 // confirmLiveness is the Live of confirmHealth, or false after the timeout of limitConfirmation.
@@ -56,6 +56,9 @@ func (s *Server) confirmLiveness(ctx context.Context) bool {
 
 // confirmHealth returns the health of an instant during the call, even if the machine has just been frozen.
 func (s *Server) confirmHealth(ctx context.Context) node.Health {
+	if s.follower != nil {
+		return s.confirmFollowerHealth(ctx)
+	}
 	backend := s.getBackend()
 	_, hasTime := backend.GetTimekeeper().GetInterval()
 	if health := backend.GetHealth(); !hasTime || !health.Live {

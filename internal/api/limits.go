@@ -60,7 +60,11 @@ var (
 	responseLimits = poolLimits{unit: "bytes of large responses in progress", capacity: 32 << 20, stallTimeout: readStallTimeout}
 
 	streamLimits = newSlotLimits("streams", 512, readStallTimeout)
-	lookupLimits = newSlotLimits("concurrent lookups", 128, readStallTimeout)
+	// A follower has no votes that its subscribers could delay.
+	followerStreamLimits = newSlotLimits("streams", 2048, readStallTimeout)
+	// A follower holds one stream of links and one attestation request, and fetches beside them.
+	evidenceLimits = newSlotLimits("concurrent requests of followers", 192, readStallTimeout)
+	lookupLimits   = newSlotLimits("concurrent lookups", 128, readStallTimeout)
 	// statusLimits is separate from lookupLimits, so that readers cannot hide the node's state from its operator.
 	statusLimits = newSlotLimits("concurrent status and round requests", 32, readStallTimeout)
 	queryLimits  = newSlotLimits("concurrent searches", 8, readStallTimeout)

@@ -27,7 +27,7 @@ func TestExportNeedsNoLostOpeningEntry(t *testing.T) {
 		end := f.group.SignStatement(evidence.NewCheckpointStatement(evidence.Interval{Earliest: f.now, Latest: f.now}, f.heads))
 		f.enterEpoch(first.Recover(evidence.Recovery{Losses: []evidence.Loss{loss}}, f.heads, f.now))
 
-		plan := &exportPlan{backend: f, parts: f.history.ListParts()}
+		plan := &exportPlan{source: f, member: f, parts: f.history.ListParts()}
 		plan.ranges = []evidence.SequenceRange{{First: 1, Last: end.Lengths[0].LastSequence}, {}, {}, {}}
 		plan.period = &exportPeriod{end: epochCheckpoint{Checkpoint: end, part: plan.parts[0]}}
 		var export bytes.Buffer
@@ -62,7 +62,9 @@ func TestExportConnectsItsStartCheckpointToALoss(t *testing.T) {
 		end := f.group.SignStatement(evidence.NewCheckpointStatement(evidence.Interval{Earliest: f.now, Latest: f.now}, f.heads))
 		f.enterEpoch(first.Recover(evidence.Recovery{Losses: []evidence.Loss{loss}}, f.heads, f.now))
 
-		plan := &exportPlan{backend: f, parts: f.history.ListParts(), ranges: []evidence.SequenceRange{{First: 2, Last: 3}, {}, {}, {}}}
+		plan := &exportPlan{
+			source: f, member: f, parts: f.history.ListParts(), ranges: []evidence.SequenceRange{{First: 2, Last: 3}, {}, {}, {}},
+		}
 		plan.period = &exportPeriod{start: epochCheckpoint{start, plan.parts[0]}, end: epochCheckpoint{end, plan.parts[0]}}
 		var export bytes.Buffer
 		requireNoError(t, plan.writeExport(t.Context(), &export))

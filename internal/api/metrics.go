@@ -47,7 +47,9 @@ func newMetrics(s *Server) (*metrics, error) {
 	}
 	registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 	return m, registry.Register(prometheus.CollectorFunc(func(metrics chan<- prometheus.Metric) {
-		s.getBackend().GetCollector().Collect(metrics)
+		if s.follower == nil {
+			s.getBackend().GetCollector().Collect(metrics)
+		}
 	}))
 }
 
@@ -86,14 +88,11 @@ func (statusCollector) Describe(chan<- *prometheus.Desc) {}
 func (c statusCollector) Collect(output chan<- prometheus.Metric) {
 	ctx, cancel := c.server.limitConfirmation(context.Background())
 	defer cancel()
-	state := c.server.takeConfirmedSnapshot(ctx)
-	status, sink := c.server.buildStatus(state), metricSink(output)
+	status, state := c.server.readStatus(ctx)
+	sink := metricSink(output)
 	sink.addGauge("ready", "1 if /readyz answers 200.", toFloat(status.Health.Ready))
 	sink.addGauge("has_quorum", "1 if the node reaches a quorum.", toFloat(status.Health.HasQuorum))
-	sink.addGauge("has_time", "1 if the node has trusted time.", toFloat(status.Health.HasTime))
 	sink.addGauge("has_storage", "1 if the node can write to its data directory.", toFloat(status.Health.HasStorage))
-	sink.addGauge("fault_margin", "Further failures that the group survives.", float64(status.FaultMargin))
-	sink.addGauge("duplicate_key", "1 if a second process uses this member's key.", toFloat(status.DuplicateKey))
 	for _, problem := range status.Problems {
 		sink.addGauge("problem", "1 for each problem in /v1/status.", 1, "code", problem.Code, "severity", problem.Severity)
 	}
@@ -101,8 +100,6 @@ func (c statusCollector) Collect(output chan<- prometheus.Metric) {
 		sink.addGauge("time_interval_width_seconds", "Width of the trusted time.", now.GetWidth().Seconds())
 		sink.addGauge("time_round_age_seconds", "Upper bound on the age of the newest round.", state.time.RoundAge.Seconds())
 	}
-	sink.addCounter("time_rounds_total", "Time rounds delivered.", state.time.DeliveredRounds)
-	sink.addCounter("time_drift_faults_total", "Rounds that contradicted this host's counter.", state.time.CounterFaults)
 	sink.addGauge("storage_used_bytes", "Size of the archive, index and log.", float64(status.Storage.UsedBytes))
 	sink.addGauge(
 		"storage_unfetched_bulletins",
@@ -120,6 +117,23 @@ func (c statusCollector) Collect(output chan<- prometheus.Metric) {
 			float64(expiry.Unix()))
 	}
 	sink.addGauge("build_info", "1, with the release as a label.", 1, "version", version.GetRelease())
+	if !c.hasOnlyTotals {
+		for _, sender := range status.Senders {
+			sink.addGauge("delivered_sequence", "Highest sequence delivered.", float64(sender.DeliveredSequence), "member", sender.Member)
+		}
+	}
+	if c.server.follower == nil {
+		c.collectMemberMetrics(sink, state, status)
+	}
+}
+
+// collectMemberMetrics emits the series that a follower lacks.
+func (c statusCollector) collectMemberMetrics(sink metricSink, state *snapshot, status *client.Status) {
+	sink.addGauge("has_time", "1 if the node has trusted time.", toFloat(status.Health.HasTime))
+	sink.addGauge("fault_margin", "Further failures that the group survives.", float64(status.FaultMargin))
+	sink.addGauge("duplicate_key", "1 if a second process uses this member's key.", toFloat(status.DuplicateKey))
+	sink.addCounter("time_rounds_total", "Time rounds delivered.", state.time.DeliveredRounds)
+	sink.addCounter("time_drift_faults_total", "Rounds that contradicted this host's counter.", state.time.CounterFaults)
 	c.collectMemberFaults(sink, state, status)
 	if c.hasOnlyTotals {
 		sink.addTraffic(state.peers)
@@ -127,7 +141,6 @@ func (c statusCollector) Collect(output chan<- prometheus.Metric) {
 	}
 	for index, source := range status.TimeSources {
 		label := []string{"member", source.Member}
-		sink.addGauge("delivered_sequence", "Highest sequence delivered.", float64(status.Senders[index].DeliveredSequence), label...)
 		if source.Offset != nil {
 			sink.addGauge("time_source_offset_seconds", "How far the member's source is ahead of the agreed time.",
 				source.Offset.Seconds, label...)

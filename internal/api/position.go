@@ -49,7 +49,7 @@ func (c *positionCheck) confirmPosition(ctx context.Context, mayWait bool) error
 		go func() {
 			ctx, cancel := context.WithTimeout(ctx, defaultWaitTimeout)
 			defer cancel()
-			_, err := c.server.getBackend().WaitUntilComplete(ctx)
+			_, err := c.server.getSource().WaitUntilComplete(ctx)
 			completion <- err
 		}()
 	}

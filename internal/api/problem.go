@@ -19,6 +19,7 @@ var statusByCode = map[client.Code]int{
 	client.CodeInvalidRequest:     http.StatusBadRequest,
 	client.CodeUnauthorized:       http.StatusUnauthorized,
 	client.CodeForbidden:          http.StatusForbidden,
+	client.CodeReadOnly:           http.StatusForbidden,
 	client.CodeNotFound:           http.StatusNotFound,
 	client.CodeNotDelivered:       http.StatusNotFound,
 	client.CodeMethodNotAllowed:   http.StatusMethodNotAllowed,

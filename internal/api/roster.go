@@ -13,7 +13,7 @@ import (
 const maxRosterSize = textfile.MaxSize - 1<<20
 
 func (s *Server) handleGetRoster(response http.ResponseWriter, _ *http.Request, _ *parameters) error {
-	text, err := s.getBackend().GetRosterFile().Encode()
+	text, err := s.getSource().GetRosterFile().Encode()
 	if err == nil {
 		writeBody(response, http.StatusOK, jsonContentType, text)
 	}

@@ -34,21 +34,31 @@ func (s *Server) listEndpoints() []endpoint {
 	schedule := func(handle handlerFunc) handlerFunc { return s.scheduleRead(timeslice.Request, handle) }
 	read := func(handle handlerFunc) handlerFunc { return s.refuseConflicts(schedule(handle)) }
 	stream := s.refuseConflicts(s.scheduleRead(timeslice.Stream, s.handleStream))
+	write := func(handle handlerFunc) handlerFunc { return s.requireMember(client.CodeReadOnly, handle) }
+	timed := func(handle handlerFunc) handlerFunc { return s.requireMember(client.CodeNotFound, handle) }
+	followers, links := newPool(evidenceLimits), s.refuseConflicts(s.scheduleRead(timeslice.Stream, s.handleGetLinks))
+	streams := newPool(streamLimits)
+	if s.follower != nil {
+		streams = newPool(followerStreamLimits)
+	}
 	return []endpoint{
-		{post, "/v1/bulletins", rolePublish, []string{"timeout"}, nil, s.handlePublish},
-		{post, "/v1/bulletins/batch", rolePublish, []string{"timeout"}, nil, s.handlePublishBatch},
+		{post, "/v1/bulletins", rolePublish, []string{"timeout"}, nil, write(s.handlePublish)},
+		{post, "/v1/bulletins/batch", rolePublish, []string{"timeout"}, nil, write(s.handlePublishBatch)},
 		{get, "/v1/bulletins", roleRead, queryParameterNames, newPool(queryLimits), read(s.handleQuery)},
 		{get, "/v1/bulletins/{sender}/{sequence}", roleRead, lookupParameterNames, lookups, read(s.handleGetRecord)},
 		{get, "/v1/bulletins/{sender}/{sequence}/proof", roleRead, lookupParameterNames, lookups, read(s.handleGetProof)},
-		{get, "/v1/outcome", roleRead, []string{"id", "from_time"}, lookups, read(s.handleGetOutcome)},
-		{get, "/v1/stream", roleRead, streamParameterNames, newPool(streamLimits), stream},
+		{get, "/v1/outcome", roleRead, []string{"id", "from_time"}, lookups, write(read(s.handleGetOutcome))},
+		{get, "/v1/stream", roleRead, streamParameterNames, streams, stream},
 		{get, "/v1/export", roleRead, exportParameterNames, exports, read(s.handleExport)},
-		{get, "/v1/time", roleRead, []string{"fresh"}, nil, s.handleGetTime},
-		{post, "/v1/time/reset", rolePublish, nil, statuses, s.handleResetTime},
-		{get, "/v1/time/rounds/{id}", roleRead, nil, statuses, s.handleGetRound},
-		{get, "/v1/time/log", roleRead, []string{"from_time", "to_time", "epoch"}, exports, schedule(s.handleGetSyncLog)},
+		{get, "/v1/evidence/links", roleRead, []string{"epoch", "heights", "stream"}, followers, links},
+		{get, "/v1/evidence/attestation", roleRead, []string{"epoch", "nonce"}, followers, s.handleGetAttestation},
+		{get, "/v1/evidence/checkpoint", roleRead, []string{"unix_nanoseconds", "forward"}, lookups, s.handleGetCheckpoint},
+		{get, "/v1/time", roleRead, []string{"fresh"}, nil, s.requireMember(client.CodeTimeUnavailable, s.handleGetTime)},
+		{post, "/v1/time/reset", rolePublish, nil, statuses, write(s.handleResetTime)},
+		{get, "/v1/time/rounds/{id}", roleRead, nil, statuses, timed(s.handleGetRound)},
+		{get, "/v1/time/log", roleRead, []string{"from_time", "to_time", "epoch"}, exports, timed(schedule(s.handleGetSyncLog))},
 		{get, "/v1/roster", roleRead, nil, statuses, s.handleGetRoster},
-		{post, "/v1/roster", rolePublish, []string{"timeout"}, nil, s.handleApplyRoster},
+		{post, "/v1/roster", rolePublish, []string{"timeout"}, nil, write(s.handleApplyRoster)},
 		{get, "/v1/status", roleRead, nil, statuses, s.handleGetStatus},
 		{get, "/healthz", rolePublic, nil, nil, handleLiveness},
 		{get, "/readyz", rolePublic, nil, nil, s.handleReadiness},
@@ -108,7 +118,11 @@ func (s *Server) newEndpointHandler(endpoint endpoint) http.HandlerFunc {
 }
 
 func (s *Server) serveEndpoint(endpoint *endpoint, response http.ResponseWriter, request *http.Request) error {
-	if err := s.tokens.authorizeRequest(request, endpoint.role); err != nil {
+	required := endpoint.role
+	if s.follower != nil {
+		required = min(required, roleRead) // Its refusal does not depend on the token.
+	}
+	if err := s.tokens.authorizeRequest(request, required); err != nil {
 		return err
 	}
 	query := &parameters{history: s.history, names: endpoint.parameterNames}

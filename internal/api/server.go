@@ -15,6 +15,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/hillcrest-clearing/quorate/evidence"
+	"github.com/hillcrest-clearing/quorate/internal/attestation"
 	"github.com/hillcrest-clearing/quorate/internal/checkpoint"
 	"github.com/hillcrest-clearing/quorate/internal/history"
 	"github.com/hillcrest-clearing/quorate/internal/node"
@@ -23,16 +24,9 @@ import (
 	"github.com/hillcrest-clearing/quorate/internal/transport"
 )
 
-// Backend is the node that a Server serves, in one epoch. *node.Node satisfies it.
-type Backend interface {
-	BeginPublish(ctx context.Context) (_ context.Context, endPublish func())
-	Publish(ctx context.Context, contents []evidence.Content, notAfters ...evidence.Time) ([]publish.Result, error)
-	IsPending(id string) (bool, error)
-	FindSkippedRecord(ctx context.Context, id string) (*evidence.Record, error)
-	FetchRecords(ctx context.Context, sequences map[int]uint64) map[int]evidence.Record
-	IsOverloaded() bool
+// Source is what reads need: a history, and the knowledge of when that is complete.
+type Source interface {
 	GetHealth() node.Health
-	GetStatus() node.Status
 	GetCompleteThrough(ctx context.Context) (evidence.Time, error)
 	WaitUntilComplete(ctx context.Context) (evidence.Time, error)
 	CollectCheckpoint(ctx context.Context) (*evidence.Checkpoint, error)
@@ -40,6 +34,20 @@ type Backend interface {
 	GetHistory() *history.History
 	// GetRosterFile returns the last epoch of the history, with the addresses that the operator has set.
 	GetRosterFile() *evidence.RosterFile
+	GetRoster() *evidence.Roster
+	RequestAttestation(ctx context.Context, nonce attestation.Nonce) (*attestation.Attestation, error)
+}
+
+// Backend is a member's node, in one epoch. *node.Node satisfies it.
+type Backend interface {
+	Source
+	BeginPublish(ctx context.Context) (_ context.Context, endPublish func())
+	Publish(ctx context.Context, contents []evidence.Content, notAfters ...evidence.Time) ([]publish.Result, error)
+	IsPending(id string) (bool, error)
+	FindSkippedRecord(ctx context.Context, id string) (*evidence.Record, error)
+	FetchRecords(ctx context.Context, sequences map[int]uint64) map[int]evidence.Record
+	IsOverloaded() bool
+	GetStatus() node.Status
 	ApplyRoster(ctx context.Context, file *evidence.RosterFile) error
 	// GetSigner returns the node key, which signs exports.
 	GetSigner() evidence.Signer
@@ -48,7 +56,6 @@ type Backend interface {
 	WriteSyncLog(output io.Writer, epoch uint64, span evidence.Interval) error
 	// GetPeers is indexed by member.
 	GetPeers() []transport.PeerStatus
-	GetRoster() *evidence.Roster
 	GetSelf() int
 	GetCollector() prometheus.Collector
 }
@@ -56,7 +63,9 @@ type Backend interface {
 // Config is the parameters of NewServer. The token and TLS files are read again while the server runs.
 type Config struct {
 	// GetBackend returns the node of the current epoch. A handler that uses member indexes calls it once.
-	GetBackend    func() Backend
+	GetBackend func() Backend
+	// Follower is set instead of GetBackend if the node is no member.
+	Follower      Follower
 	ListenAddress string
 	TokenFile     string
 	// ReadTokenFile is empty if there are no read-only tokens.
@@ -69,7 +78,9 @@ type Config struct {
 
 // Server is the HTTP API of one node.
 type Server struct {
+	// Either getBackend or follower is nil.
 	getBackend func() Backend
+	follower   Follower
 	history    *history.History
 	clusterID  evidence.Digest
 	logger     *slog.Logger
@@ -91,11 +102,12 @@ type Server struct {
 // NewServer reads the token and TLS files, and listens. Call Run to serve.
 func NewServer(config Config) (*Server, error) {
 	s := &Server{
-		getBackend: config.GetBackend, history: config.GetBackend().GetHistory(), clusterID: config.GetBackend().GetRoster().ClusterID,
+		getBackend: config.GetBackend, follower: config.Follower,
 		logger:  cmp.Or(config.Logger, slog.New(slog.DiscardHandler)),
 		uploads: newPool(uploadLimits), largeUploads: newPool(largeUploadLimits),
 		decoders: newPool(computeDecoderLimits()), responses: newPool(responseLimits),
 	}
+	s.history, s.clusterID = s.getSource().GetHistory(), s.getSource().GetRoster().ClusterID
 	var err error
 	if s.tokens, err = newTokenChecker(config.TokenFile, config.ReadTokenFile, s.logger); err != nil {
 		return nil, err
@@ -113,6 +125,13 @@ func NewServer(config Config) (*Server, error) {
 		s.listener = tls.NewListener(s.listener, newTLSConfig(s.certificate))
 	}
 	return s, nil
+}
+
+func (s *Server) getSource() Source {
+	if s.follower != nil {
+		return s.follower
+	}
+	return s.getBackend()
 }
 
 // GetAddress returns the HOST:PORT that s listens on.

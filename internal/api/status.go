@@ -2,6 +2,7 @@ package api
 
 import (
 	"cmp"
+	"context"
 	"net/http"
 	"time"
 
@@ -34,11 +35,15 @@ type snapshot struct {
 
 func (s *Server) takeSnapshot() *snapshot {
 	backend := s.getBackend()
-	state := &snapshot{
-		roster: backend.GetRoster(), self: backend.GetSelf(), broadcast: backend.GetStatus(),
-		time: backend.GetTimekeeper().GetStatus(), storage: s.history.GetStats(), peers: backend.GetPeers(),
-	}
-	state.senderNames = s.history.ListSenderNames()
+	status, state := backend.GetStatus(), s.takeLocalSnapshot()
+	state.roster, state.self, state.broadcast = backend.GetRoster(), backend.GetSelf(), status
+	state.time, state.peers = backend.GetTimekeeper().GetStatus(), backend.GetPeers()
+	return state
+}
+
+// takeLocalSnapshot sets only the fields that a follower has too.
+func (s *Server) takeLocalSnapshot() *snapshot {
+	state := &snapshot{storage: s.history.GetStats(), senderNames: s.history.ListSenderNames()}
 	_, state.tokenError = s.tokens.getValue(reloadInterval)
 	if s.certificate != nil {
 		certificate, err := s.certificate.getValue(reloadInterval)
@@ -52,17 +57,21 @@ func handleLiveness(response http.ResponseWriter, _ *http.Request, _ *parameters
 }
 
 func (s *Server) handleReadiness(response http.ResponseWriter, request *http.Request, query *parameters) error {
-	if err := checkReadiness(s.confirmHealth(request.Context())); err != nil {
+	if err := s.checkReadiness(s.confirmHealth(request.Context())); err != nil {
 		return err
 	}
 	return handleLiveness(response, request, query)
 }
 
 // checkReadiness returns the root cause that keeps the node from being ready, or nil.
-func checkReadiness(health node.Health) error {
+func (s *Server) checkReadiness(health node.Health) error {
 	switch {
 	case !health.HasStorage:
 		return nodeerror.ErrStorageUnavailable
+	case s.follower != nil && health.Live:
+		return nil
+	case s.follower != nil:
+		return nodeerror.ErrCatchingUp
 	case !health.HasQuorum:
 		return nodeerror.ErrNoQuorum
 	case !health.HasTime:
@@ -74,8 +83,17 @@ func checkReadiness(health node.Health) error {
 }
 
 func (s *Server) handleGetStatus(response http.ResponseWriter, request *http.Request, _ *parameters) error {
-	streamJSON(response, s.buildStatus(s.takeConfirmedSnapshot(request.Context())))
+	status, _ := s.readStatus(request.Context())
+	streamJSON(response, status)
 	return nil
+}
+
+func (s *Server) readStatus(ctx context.Context) (*client.Status, *snapshot) {
+	if s.follower != nil {
+		return s.buildFollowerStatus(ctx)
+	}
+	state := s.takeConfirmedSnapshot(ctx)
+	return s.buildStatus(state), state
 }
 
 func (s *Server) buildStatus(state *snapshot) *client.Status {
@@ -89,7 +107,7 @@ func (s *Server) buildStatus(state *snapshot) *client.Status {
 		MemberCount: roster.GetMemberCount(), FaultBound: roster.GetFaultBound(), QuorumSize: roster.GetQuorumSize(),
 		FaultMargin: roster.GetFaultBound() - failureCount,
 		Health: client.Health{
-			Ready: checkReadiness(health) == nil, CaughtUp: health.CaughtUp, Live: health.Live,
+			Ready: s.checkReadiness(health) == nil, CaughtUp: health.CaughtUp, Live: health.Live,
 			HasQuorum: health.HasQuorum, HasTime: health.HasTime, HasStorage: health.HasStorage, CanPublish: health.CanPublish,
 		},
 		Relay: roster.Members[state.broadcast.Relay].Name, DuplicateKey: state.broadcast.DuplicateKey,

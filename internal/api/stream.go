@@ -80,7 +80,7 @@ func (s *Server) handleStream(response http.ResponseWriter, request *http.Reques
 			}
 			isConfirmedLive = !checksums.isPending() && s.confirmLiveness(request.Context())
 		} else {
-			isLive := isReadable && position.isConfirmed && !stream.NeedsUnfetched() && s.getBackend().GetHealth().Live
+			isLive := isReadable && position.isConfirmed && !stream.NeedsUnfetched() && s.getSource().GetHealth().Live
 			writer.writeProgress(stream.GetCursor().String(), isLive && isConfirmedLive, passed.listPassedRecords())
 			check := s.joinLivenessCheck()
 			isReadable = forwardRecords(request.Context(), stream, writer, check.done)

@@ -62,6 +62,7 @@ func (b *Batcher) collectBatch(current, previous *batch) {
 	b.mutex.Unlock()
 	var collected *Attestation
 	if collected, current.err = b.Collect(hashBatch(current.nonces)); current.err == nil {
-		current.result = &Attestation{Checkpoint: collected.Checkpoint, Batches: slices.Concat([][]Nonce{current.nonces}, collected.Batches)}
+		batches := slices.Concat([][]Nonce{current.nonces}, collected.Batches)
+		current.result = &Attestation{Checkpoint: collected.Checkpoint, Batches: batches}
 	}
 }

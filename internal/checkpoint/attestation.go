@@ -52,7 +52,8 @@ func (m *Member) signAttestation(collector int, statement *evidence.CheckpointSt
 	nonce := *m.attestationWitness[collector].nonce
 	signature := m.signer.Sign(attestation.BuildMessage(m.roster, statement, nonce))
 	if collector == m.self {
-		_ = m.addAttestationSignature(nonce, statement.Latest, evidence.MemberSignature{Member: m.self, Signature: signature}) // It is valid.
+		signed := evidence.MemberSignature{Member: m.self, Signature: signature}
+		_ = m.addAttestationSignature(nonce, statement.Latest, signed) // It is valid.
 		return
 	}
 	message := codec.AppendUint64(evidence.AppendDigest([]byte{kindAttestationSignature}, nonce), uint64(statement.Latest))

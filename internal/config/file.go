@@ -34,6 +34,7 @@ func loadSettings(path string, commandLine *pflag.FlagSet) (*loader, error) {
 	if err := l.applyFile(text); err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
+	l.resolveTokenFiles(filepath.Dir(path))
 	err = l.resolvePaths(filepath.Dir(path))
 	if commandLine != nil {
 		commandLine.Visit(func(flag *pflag.Flag) { err = errors.Join(err, l.applyFlag(flag)) })

@@ -14,7 +14,7 @@ import (
 	"github.com/hillcrest-clearing/quorate/internal/textfile"
 )
 
-// Node is everything that a node needs to start. All of it is validated.
+// Node is everything that a node needs to start. All of it is validated. A follower has no Self, NodeKey or PeerAddresses.
 type Node struct {
 	Settings
 	// RosterFile is verified. It has the epochs of roster_file, and the later ones that the node has adopted.
@@ -51,6 +51,9 @@ func LoadNode(path string, flags *pflag.FlagSet) (*Node, error) {
 	if err != nil {
 		return nil, err
 	}
+	if node.IsFollower() {
+		return node, errors.Join(l.validateCommon(), node.validateFollow())
+	}
 	if !l.flags.Changed("peer-listen") {
 		_, node.PeerListen, _ = net.SplitHostPort(file.Addresses[node.Self]) // A RosterFile has only valid addresses.
 		node.PeerListen = ":" + node.PeerListen
@@ -72,6 +75,10 @@ func (n *Node) loadRosters() (*evidence.RosterFile, error) {
 	}
 	if err := n.mergeAdoptedRosters(rosterFile); err != nil {
 		return nil, err
+	}
+	if n.IsFollower() {
+		n.Roster = n.RosterFile.GetAdopted().Roster
+		return n.RosterFile.GetAdopted(), nil
 	}
 	if n.NodeKey, err = readNodeKey(n.NodeKeyFile, n.RosterFile); err != nil {
 		return nil, errors.Join(fmt.Errorf("node_key_file: %w", err), n.RosterWarning)

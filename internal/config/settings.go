@@ -31,6 +31,10 @@ type Settings struct {
 	// RestoreFrom is empty, or the name of the member at whose first links the stores of an empty node start.
 	RestoreFrom string
 
+	// Follow has URL=TOKEN_FILE items, and is empty for a member's node. StandbyFor is empty or a member's name.
+	Follow                   []string
+	FollowCAFile, StandbyFor string
+
 	PeerListen string
 	// PeerOverrides are NAME=HOST:PORT items. The last one for a name applies.
 	PeerOverrides []string
@@ -82,6 +86,10 @@ func (s *Settings) bindNodeFlags(flags *pflag.FlagSet) {
 		"after the loss of most disks, do not wait for the backup of `MEMBER`: what only it has is lost (repeatable)")
 	flags.StringVar(&s.RestoreFrom, "restore-from", "",
 		"after a gap between backups, an empty node skips only the bulletins that `MEMBER` has skipped")
+
+	flags.StringArrayVar(&s.Follow, "follow", nil, "`URL=TOKEN_FILE`: run without a key, as a follower of that node (repeatable)")
+	bindPath(flags, &s.FollowCAFile, "follow-ca-file", "", "PEM `file` of the certificates to trust for follow (default: the host's)")
+	flags.StringVar(&s.StandbyFor, "standby-for", "", "with follow: keep the data directory ready for a start with the key of `MEMBER`")
 
 	flags.StringVar(&s.PeerListen, "peer-listen", "", "`HOST:PORT` for peer connections (default: the roster's port, on all interfaces)")
 	flags.StringArrayVar(&s.PeerOverrides, "peer-address", nil,

@@ -14,26 +14,28 @@ import (
 	"github.com/hillcrest-clearing/quorate/internal/keyfile"
 )
 
-// validateNode reports all invalid settings, one a line.
+// validateNode reports all invalid settings of a member, one a line.
 func (l *loader) validateNode() error {
-	_, _, tokenError := keyfile.ReadNodeTokens(l.TokenFile, l.ReadTokenFile)
 	errs := []error{
 		validateListenAddress("peer_listen", l.PeerListen),
-		validateListenAddress("api_listen", l.APIListen),
 		l.GetSourceSettings().Validate(),
 		validateDuration("system_clock_error", l.SystemClockError, 0, time.Minute),
 		validateDuration("time_poll_interval", l.TimePollInterval, time.Millisecond, time.Hour),
 		validateDuration("max_round_age", l.MaxRoundAge, 100*time.Millisecond, time.Hour),
-		tokenError,
-		l.validateTLS(),
-		l.validateRetention(),
-	}
-	if l.DataDirectory == "" {
-		errs = append(errs, errors.New(`data_dir is "", expected a directory`))
 	}
 	if isInRange := l.MaxDriftPPM > 0 && l.MaxDriftPPM <= clock.MaxDriftPPM; !isInRange { // NaN is not in range.
 		errs = append(errs, fmt.Errorf("max_drift_ppm is %s, expected more than 0 and at most %d",
 			strconv.FormatFloat(l.MaxDriftPPM, 'f', -1, 64), clock.MaxDriftPPM))
+	}
+	return errors.Join(append(errs, l.validateCommon())...)
+}
+
+// validateCommon is validateNode for the settings that a follower uses too.
+func (l *loader) validateCommon() error {
+	_, _, tokenError := keyfile.ReadNodeTokens(l.TokenFile, l.ReadTokenFile)
+	errs := []error{validateListenAddress("api_listen", l.APIListen), tokenError, l.validateTLS(), l.validateRetention()}
+	if l.DataDirectory == "" {
+		errs = append(errs, errors.New(`data_dir is "", expected a directory`))
 	}
 	if l.LogFormat != "text" && l.LogFormat != "json" {
 		errs = append(errs, fmt.Errorf(`log_format is %q, expected "text" or "json"`, l.LogFormat))

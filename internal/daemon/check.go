@@ -19,9 +19,8 @@ import (
 func Check(settings *config.Node) (store.Inspection, error) {
 	var inspection store.Inspection
 	var err error
-	owner := settings.Roster.Members[settings.Self].Name
 	for _, file := range settings.RosterFile.GetAdopted().ListEpochs() {
-		options := history.GetStoreOptions(store.Options{Directory: settings.DataDirectory}, owner, file)
+		options := history.GetStoreOptions(store.Options{Directory: settings.DataDirectory}, settings.GetName(), file)
 		found, epochError := store.Inspect(options.Directory, options.Roster, options.Self)
 		inspection.IsLocked, err = inspection.IsLocked || found.IsLocked, errors.Join(err, epochError)
 		for _, name := range node.EpochSubdirectoryNames {
@@ -44,6 +43,9 @@ func checkListenAddresses(settings *config.Node, isNodeRunning bool) (result err
 		return fmt.Errorf("api_listen and peer_listen are both %s, expected two ports", settings.APIListen)
 	}
 	for _, setting := range []struct{ key, address string }{{"peer_listen", settings.PeerListen}, {"api_listen", settings.APIListen}} {
+		if setting.key == "peer_listen" && settings.IsFollower() {
+			continue
+		}
 		if listener, err := net.Listen("tcp", setting.address); err == nil {
 			defer listener.Close()
 		} else if !isNodeRunning || !errors.Is(err, syscall.EADDRINUSE) {

@@ -27,8 +27,12 @@ func Run(ctx context.Context, settings *config.Node, environment Environment) er
 		defer log.Flush()
 		environment.Logger = log.NewLogger(settings)
 	}
+	run := runNode
+	if settings.IsFollower() {
+		run = runFollower
+	}
 	for {
-		err := runNode(ctx, settings, environment)
+		err := run(ctx, settings, environment)
 		if !errors.Is(err, node.ErrRolledBack) {
 			return err
 		} else if ctx.Err() != nil {
@@ -45,15 +49,9 @@ func runNode(ctx context.Context, settings *config.Node, environment Environment
 	if err != nil {
 		return err
 	}
-	server, err := api.NewServer(api.Config{
-		GetBackend:         func() api.Backend { return member.GetNode() },
-		ListenAddress:      settings.APIListen,
-		Logger:             environment.Logger,
-		TokenFile:          settings.TokenFile,
-		ReadTokenFile:      settings.ReadTokenFile,
-		TLSCertificateFile: settings.TLSCertificateFile,
-		TLSKeyFile:         settings.TLSKeyFile,
-	})
+	apiConfig := newAPIConfig(settings, environment)
+	apiConfig.GetBackend = func() api.Backend { return member.GetNode() }
+	server, err := api.NewServer(apiConfig)
 	if err != nil {
 		// A run that ends at once releases the data directory and the peer address.
 		ended, cancel := context.WithCancel(ctx)
@@ -78,4 +76,15 @@ func runNode(ctx context.Context, settings *config.Node, environment Environment
 		return server.Run(serverCtx)
 	})
 	return group.Wait()
+}
+
+func newAPIConfig(settings *config.Node, environment Environment) api.Config {
+	return api.Config{
+		ListenAddress:      settings.APIListen,
+		Logger:             environment.Logger,
+		TokenFile:          settings.TokenFile,
+		ReadTokenFile:      settings.ReadTokenFile,
+		TLSCertificateFile: settings.TLSCertificateFile,
+		TLSKeyFile:         settings.TLSKeyFile,
+	}
 }

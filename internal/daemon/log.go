@@ -1,6 +1,7 @@
 package daemon
 
 import (
+	"cmp"
 	"io"
 	"log/slog"
 	"sync"
@@ -43,7 +44,7 @@ func (w *LogWriter) NewLogger(settings *config.Node) *slog.Logger {
 	}
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	w.logger = slog.New(handler).With("node", settings.Roster.Members[settings.Self].Name)
+	w.logger = slog.New(handler).With("node", cmp.Or(settings.GetName(), "follower"))
 	return w.logger
 }
 

@@ -21,7 +21,7 @@ const acceptedOverridesName = "peer-address"
 // it is a copy, or it is new, or it was new at a start with the same setting, or it has lost its adopted rosters.
 func AdmitPeerNames(settings *config.Node) error {
 	unknownError := settings.CheckPeerNames()
-	if unknownError == nil || hasUnknownEpoch(settings) {
+	if unknownError == nil || settings.IsFollower() || hasUnknownEpoch(settings) {
 		return nil
 	}
 	names := slices.Concat(settings.PeerOverrides, settings.RestoreWithout, strings.Fields(settings.RestoreFrom))

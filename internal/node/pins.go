@@ -6,7 +6,9 @@ import (
 )
 
 func (n *Node) getCheckpointStore() *checkpointstore.Store {
-	return &checkpointstore.Store{DataDirectory: n.settings.DataDirectory, History: n.history, PinLogs: n.pinLogs, GetTimeLimit: n.readTimeLimit}
+	return &checkpointstore.Store{
+		DataDirectory: n.settings.DataDirectory, History: n.history, PinLogs: n.pinLogs, GetTimeLimit: n.readTimeLimit,
+	}
 }
 
 func (n *Node) storeCheckpoint(roster *evidence.Roster, signed *evidence.Checkpoint) error {

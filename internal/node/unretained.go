@@ -62,17 +62,7 @@ func (s *Service) adoptRival(settings *config.Node, rival *evidence.RosterFile) 
 	return ErrRolledBack
 }
 
-// exportUnretainedLinks writes an export of the bulletins that a recovery has given up, and that the node has.
 func (s *Service) exportUnretainedLinks(settings *config.Node) {
-	unretained, parts := reconfig.Unretained{DataDirectory: settings.DataDirectory, NodeKey: settings.NodeKey}, s.history.ListParts()
-	for _, part := range parts {
-		if part.File.GetSequenceFloor() == parts[len(parts)-1].File.GetSequenceFloor() {
-			return
-		}
-		if path, err := unretained.ExportTail(part, part.GetRetainedHeads()); err != nil {
-			s.environment.Logger.Error("cannot export the bulletins that a recovery has given up: the next start tries again", "error", err)
-		} else if path != "" {
-			s.environment.Logger.Warn("a recovery has given up bulletins that this node has: keep their export", "path", path)
-		}
-	}
+	unretained := reconfig.Unretained{DataDirectory: settings.DataDirectory, NodeKey: settings.NodeKey}
+	unretained.ExportTails(s.history.ListParts(), s.environment.Logger)
 }

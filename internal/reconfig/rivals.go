@@ -29,12 +29,17 @@ func (r *Rivals) ConfirmRollback(ctx context.Context, last *history.Part, rival 
 	if peerCount := r.addPeer(own, peerKey, rival.Roster.GetDigest()); peerCount <= own.GetFaultBound() {
 		return fmt.Errorf("%d members have adopted that recovery, expected at least %d", peerCount, own.GetFaultBound()+1)
 	}
+	return CheckLastDeliveries(ctx, last, rival)
+}
+
+// CheckLastDeliveries fails if the epoch of last has delivered a link after the recovery of rival, and so has outlasted it.
+func CheckLastDeliveries(ctx context.Context, last *history.Part, rival *evidence.RosterFile) error {
 	reader := last.Store.NewLinkReader()
 	for sender, head := range last.Store.GetHeads() {
 		// No peer repairs a link of a rolled-back epoch, so an unreadable head does not count.
 		link, err := reader.ReadLink(ctx, sender, head.Height)
 		if err == nil && evidence.ComputeSequenceLimit(link.Stamp.Earliest) > rival.GetSequenceFloor() {
-			return fmt.Errorf("epoch %d has delivered a link of %s, after that recovery", own.Epoch, link.Stamp.Earliest)
+			return fmt.Errorf("epoch %d has delivered a link of %s, after that recovery", last.File.Roster.Epoch, link.Stamp.Earliest)
 		}
 	}
 	return ctx.Err()

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"log/slog"
 	"os"
 	"path/filepath"
 	"slices"
@@ -18,7 +19,7 @@ import (
 // UnretainedDirectoryName is that of the directory, in the data directory, that receives those links. No node reads it.
 const UnretainedDirectoryName = "unretained"
 
-// Unretained is that directory of one member.
+// Unretained is that directory of one node. A follower has no NodeKey.
 type Unretained struct {
 	DataDirectory string
 	NodeKey       evidence.PrivateKey
@@ -27,6 +28,20 @@ type Unretained struct {
 // getPath has a part of the digest, since two rosters can have one epoch number.
 func (u Unretained) getPath(roster *evidence.Roster) string {
 	return filepath.Join(u.DataDirectory, UnretainedDirectoryName, fmt.Sprintf("epoch-%d-%.8s", roster.Epoch, roster.GetDigest().String()))
+}
+
+// ExportTails writes an export of the bulletins that a recovery has given up, and that parts have.
+func (u Unretained) ExportTails(parts []*history.Part, logger *slog.Logger) {
+	for _, part := range parts {
+		if part.File.GetSequenceFloor() == parts[len(parts)-1].File.GetSequenceFloor() {
+			return
+		}
+		if path, err := u.ExportTail(part, part.GetRetainedHeads()); err != nil {
+			logger.Error("cannot export the bulletins that a recovery has given up: the next start tries again", "error", err)
+		} else if path != "" {
+			logger.Warn("a recovery has given up bulletins that this node has: keep their export", "path", path)
+		}
+	}
 }
 
 // ExportTail writes an export of the bulletins of part above retained, which is indexed by member.
@@ -51,9 +66,12 @@ func (u Unretained) ExportTail(part *history.Part, retained []evidence.Position)
 		manifests = append(manifests, evidence.ExportManifest{Ranges: make([]evidence.SequenceRange, file.Roster.GetMemberCount())})
 	}
 	last := &manifests[len(manifests)-1]
-	key := u.NodeKey.GetPublicKey()
-	last.Ranges = ranges
-	last.Exporter = slices.IndexFunc(roster.Members, func(member evidence.Member) bool { return member.NodeKey == key })
+	var signer evidence.Signer
+	if last.Ranges, last.Exporter = ranges, evidence.NoExporter; u.NodeKey != nil {
+		signer = u.NodeKey
+		key := u.NodeKey.GetPublicKey()
+		last.Exporter = slices.IndexFunc(roster.Members, func(member evidence.Member) bool { return member.NodeKey == key })
+	}
 	// A later recovery can give up more links of the same epoch.
 	path := fmt.Sprintf("%s-%d.export", u.getPath(roster), last.CountBulletins())
 	if _, err := os.Stat(path); !errors.Is(err, fs.ErrNotExist) {
@@ -62,7 +80,7 @@ func (u Unretained) ExportTail(part *history.Part, retained []evidence.Position)
 		return "", fmt.Errorf("the node key is not in the roster of epoch %d, so it cannot sign its export", roster.Epoch)
 	}
 	return path, textfile.StoreFrom(path, func(output io.Writer) error {
-		return part.File.WriteExport(output, manifests, u.NodeKey, func(index int, write func(evidence.Delivery) error) error {
+		return part.File.WriteExport(output, manifests, signer, func(index int, write func(evidence.Delivery) error) error {
 			if index < len(manifests)-1 {
 				return nil
 			}

@@ -24,6 +24,7 @@ type exportFindings struct {
 	unconfirmedCount uint64
 	version          int
 	isArchive        bool
+	isUnsigned       bool
 	followsRecovery  bool
 	// exceedsPeriod is true if Proven is not nil, and does not enclose TimeRange.
 	exceedsPeriod bool
@@ -84,7 +85,7 @@ func (r *reporter) verifyExport(input io.Reader) (findings, error) {
 	last := &parts[len(parts)-1]
 	manifest, completeness := &last.Manifest, evidence.ComputeCompleteness(parts)
 	result := &exportFindings{
-		Exporter: r.getMember(manifest.Exporter), WithholdsBodies: manifest.WithholdsBodies, TimeRange: manifest.TimeRange,
+		WithholdsBodies: manifest.WithholdsBodies, TimeRange: manifest.TimeRange,
 		BulletinCount: bulletinCount, CompleteThrough: manifest.CompleteThrough, MayBePartial: manifest.CompleteThrough == nil,
 		Proven: describeCompleteness(completeness), exceedsPeriod: completeness != nil && !completeness.EnclosesRange(manifest.TimeRange),
 		isArchive: manifest.IsArchive, version: manifest.Version, cutoffTerms: r.getCutoffTerms(listBulletinRosters(parts)...),
@@ -100,8 +101,10 @@ func (r *reporter) verifyExport(input io.Reader) (findings, error) {
 	for _, name := range names {
 		result.Senders = append(result.Senders, senders[name]...)
 	}
-	if manifest.IsArchive {
-		result.Exporter = member{}
+	if result.isUnsigned = manifest.Exporter == evidence.NoExporter; result.isUnsigned {
+		result.MayBePartial = result.Proven == nil || result.exceedsPeriod || len(result.Proven.Omissions)+len(result.Proven.Lost) > 0
+	} else if !manifest.IsArchive {
+		result.Exporter = r.getMember(manifest.Exporter)
 	}
 	result.NotProven = result.listLimitations(len(names) - len(senders))
 	r.summary.Export, r.warnings = result, result.listWarnings()
@@ -185,6 +188,8 @@ func (e *exportFindings) listWarnings() (warnings []string) {
 		warnings = append(warnings, "the export may be partial: format version 1 does not state whether the exporter was current.")
 	case e.isArchive:
 		warnings = append(warnings, "this is one file of a node's archive: the files before and after it have the other sequences.")
+	case e.MayBePartial && e.isUnsigned:
+		warnings = append(warnings, "the export may be partial: nobody signs it, and no checkpoints prove all of its selection.")
 	case e.MayBePartial && e.followsRecovery:
 		warnings = append(warnings, "the export may be partial: a restore from backups may have lost selected bulletins, "+
 			"or the exporter did not establish that it was current (allow_stale).")
@@ -200,7 +205,9 @@ func (e *exportFindings) listWarnings() (warnings []string) {
 
 func (e *exportFindings) writeText(page *page) {
 	page.writeHeading("Export")
-	if !e.isArchive {
+	if e.isUnsigned {
+		page.writeField("Signed by", "nobody: a follower has no key")
+	} else if !e.isArchive {
 		page.writeField("Signed by", e.Exporter.formatNames())
 	}
 	page.writeField("Bodies", map[bool]string{false: "included", true: "withheld"}[e.WithholdsBodies])

@@ -80,11 +80,14 @@ export class Summary {
 
   /** @param {NodeStatus} status */
   renderStatus(status) {
-    document.title = `${status.member} · quorate`;
-    setText(getElement("node-name"), status.member);
+    const name = status.member || "follower";
+    document.title = `${name} · quorate`;
+    setText(getElement("node-name"), name);
+    // A follower knows nothing of the members' nodes.
+    for (const id of ["time-tile", "margin-tile", "quorum-tile", "members"]) getElement(id).hidden = !status.member;
     setText(getElement("roster-digest"), `roster ${status.roster_digest.slice(0, 16)}`);
     getElement("roster-digest").title = status.roster_digest;
-    updatePill(getElement("node-state"), describeHealth(status.health));
+    updatePill(getElement("node-state"), describeHealth({ ...status.health, has_time: status.health.has_time || !status.member }));
     renderTile("time-tile", describeTime(status));
     renderTile("margin-tile", describeMargin(status));
     renderTile("quorum-tile", describeQuorum(status));

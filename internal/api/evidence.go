@@ -1,0 +1,159 @@
+package api
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"net/http"
+	"strconv"
+	"strings"
+
+	"github.com/hillcrest-clearing/quorate/client"
+	"github.com/hillcrest-clearing/quorate/evidence"
+	"github.com/hillcrest-clearing/quorate/internal/attestation"
+	"github.com/hillcrest-clearing/quorate/internal/checkpoint"
+	"github.com/hillcrest-clearing/quorate/internal/codec"
+	"github.com/hillcrest-clearing/quorate/internal/history"
+	"github.com/hillcrest-clearing/quorate/internal/timeslice"
+	"github.com/hillcrest-clearing/quorate/internal/wait"
+	"github.com/hillcrest-clearing/quorate/internal/wire"
+)
+
+// The endpoints under /v1/evidence serve followers, which verify all that they get. docs/followers.md has the formats.
+
+var binaryContentType = []string{"application/octet-stream"}
+
+// readPart reads the parameter epoch.
+func (p *parameters) readPart() (*history.Part, error) {
+	epoch, parts := p.parsePositiveInteger("epoch", p.readText("epoch")), p.history.ListParts()
+	if p.err != nil {
+		return nil, p.err
+	} else if epoch > uint64(len(parts)) {
+		return nil, newProblem(client.CodeCatchingUp, "parameter epoch is %d, and this node is in epoch %d", epoch, len(parts))
+	}
+	return parts[epoch-1], nil
+}
+
+// readHeights reads one height for each member of roster. An empty item selects no link of that sender.
+func (p *parameters) readHeights(roster *evidence.Roster) (heights []uint64) {
+	var err error
+	for text := range strings.SplitSeq(p.readText("heights"), ",") {
+		height := uint64(wire.SkipSender)
+		if text != "" && err == nil {
+			height, err = strconv.ParseUint(text, 10, 64)
+		}
+		heights = append(heights, height)
+	}
+	if err != nil || len(heights) != roster.GetMemberCount() {
+		p.recordError("heights", p.readText("heights"), "a height or nothing for each member of the epoch, with commas between them")
+	}
+	return heights
+}
+
+// handleGetLinks writes one frame with links above the heights. With stream=true it continues until the epoch is closed,
+// with an empty frame after each progress interval without a link.
+func (s *Server) handleGetLinks(response http.ResponseWriter, request *http.Request, query *parameters) error {
+	part, err := query.readPart()
+	if err != nil {
+		return err
+	}
+	heights, isStream := query.readHeights(part.File.Roster), query.readBool("stream")
+	if query.err != nil {
+		return query.err
+	}
+	ctx, task := request.Context(), timeslice.GetTask(request.Context())
+	response.Header().Set("X-Accel-Buffering", "no")
+	for hasBegun := false; task.AcquireSlice(ctx) == nil; hasBegun = true {
+		changed := part.Store.GetChangeSignal()
+		links, err := part.Store.ReadDeliveries(heights, wire.MaxSupplyBytes)
+		if err != nil && !hasBegun {
+			return toStorageProblem(err)
+		} else if err != nil || writeLinkFrame(response, links) != nil || !isStream {
+			return nil //nolint:nilerr // The follower gets the error when it asks again.
+		}
+		for _, link := range links {
+			heights[link.Ready.Sender] = link.Ready.Height
+		}
+		if len(links) == 0 || !hasLinksAbove(part, heights) {
+			task.MarkLive()
+			if !part.IsClosed() {
+				interval, cancel := context.WithTimeout(ctx, progressInterval)
+				wait.ForValue(interval, changed)
+				cancel()
+			}
+		}
+		if part.IsClosed() {
+			break
+		}
+	}
+	return nil
+}
+
+func hasLinksAbove(part *history.Part, heights []uint64) bool {
+	for sender, head := range part.Store.GetHeads() {
+		if head.Height > heights[sender] {
+			return true
+		}
+	}
+	return false
+}
+
+// writeLinkFrame writes: size u32 | a wire.Supply.
+func writeLinkFrame(response http.ResponseWriter, links []evidence.Delivery) error {
+	const sizeLength = 4
+	frame := wire.Append(make([]byte, sizeLength), &wire.Supply{Purpose: wire.PurposeCatchUp, Deliveries: links})
+	binary.BigEndian.PutUint32(frame, uint32(len(frame)-sizeLength))
+	response.Header()["Content-Type"] = binaryContentType
+	deadlineError := extendWriteDeadline(response, 0)
+	_, err := response.Write(frame)
+	return errors.Join(deadlineError, err, http.NewResponseController(response).Flush())
+}
+
+func (s *Server) handleGetAttestation(response http.ResponseWriter, request *http.Request, query *parameters) error {
+	var nonce attestation.Nonce
+	if nonce.UnmarshalText([]byte(query.readText("nonce"))) != nil {
+		query.recordError("nonce", query.readText("nonce"), "64 hex digits")
+	}
+	part, err := query.readPart()
+	if err != nil {
+		return err
+	}
+	source := s.getSource()
+	if epoch := source.GetRoster().Epoch; epoch != part.File.Roster.Epoch {
+		return newProblem(client.CodeCatchingUp, "parameter epoch is %d, and this node is in epoch %d", part.File.Roster.Epoch, epoch)
+	}
+	signed, err := source.RequestAttestation(request.Context(), nonce)
+	if err != nil {
+		return toProblem(err, client.CodeCatchingUp)
+	}
+	writeBody(response, http.StatusOK, binaryContentType, signed.Append(nil))
+	return nil
+}
+
+// handleGetCheckpoint writes nothing, or: epoch u64 | checkpoint record. Without a time, it has the group sign a new checkpoint.
+func (s *Server) handleGetCheckpoint(response http.ResponseWriter, request *http.Request, query *parameters) error {
+	search := checkpoint.Search{IsForward: query.readBool("forward")}
+	text, source := query.readText("unix_nanoseconds"), s.getSource()
+	limit, err := strconv.ParseInt(text, 10, 64)
+	if search.Limit = evidence.Time(limit); err != nil && text != "" {
+		query.recordError("unix_nanoseconds", text, "an integer")
+	}
+	if query.err != nil {
+		return query.err
+	}
+	ctx, cancel := context.WithTimeout(request.Context(), defaultWaitTimeout)
+	defer cancel()
+	var body []byte
+	if text == "" {
+		epoch := source.GetRoster().Epoch
+		signed, err := source.CollectCheckpoint(ctx)
+		if err != nil {
+			return toProblem(err, client.CodeCatchingUp)
+		}
+		body = evidence.AppendCheckpointRecord(codec.AppendUint64(nil, epoch), signed)
+	} else if found, part := source.FindCheckpoint(ctx, search); found != nil {
+		body = evidence.AppendCheckpointRecord(codec.AppendUint64(nil, part.File.Roster.Epoch), found)
+	}
+	writeBody(response, http.StatusOK, binaryContentType, body)
+	return nil
+}

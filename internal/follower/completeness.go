@@ -1,0 +1,79 @@
+package follower
+
+import (
+	"cmp"
+	"context"
+	"time"
+
+	"github.com/hillcrest-clearing/quorate/evidence"
+	"github.com/hillcrest-clearing/quorate/internal/attestation"
+	"github.com/hillcrest-clearing/quorate/internal/node"
+	"github.com/hillcrest-clearing/quorate/internal/nodeerror"
+	"github.com/hillcrest-clearing/quorate/internal/wait"
+)
+
+// retryInterval follows a failed request to an upstream.
+const retryInterval = 50 * time.Millisecond
+
+// GetHealth has HasQuorum while an attestation is fresh, and Live while one that the history covers is.
+func (f *Follower) GetHealth() node.Health {
+	state := f.freshness.getState()
+	isCaughtUp := state.covered != nil && f.history.HasClosedEpochs()
+	return node.Health{
+		CaughtUp: isCaughtUp, Live: isCaughtUp && f.freshness.isFresh(state.covered), HasQuorum: f.freshness.isFresh(state.latest),
+		HasStorage: !f.hasStorageFailed.Load(),
+	}
+}
+
+// GetCompleteThrough returns a time by which the history has whatever any honest member had delivered, or why the follower is not live.
+func (f *Follower) GetCompleteThrough(context.Context) (evidence.Time, error) {
+	switch state := f.freshness.getState(); {
+	case !f.freshness.isFresh(state.latest):
+		return 0, nodeerror.NewCaused(nodeerror.ErrNoQuorum, "no upstream of this follower supplies a fresh statement of a quorum")
+	case !f.freshness.isFresh(state.covered) || !f.history.HasClosedEpochs():
+		return 0, nodeerror.ErrCatchingUp
+	default:
+		return state.covered.Earliest, nil
+	}
+}
+
+// WaitUntilComplete is GetCompleteThrough once the history has whatever any honest member had delivered before the call.
+func (f *Follower) WaitUntilComplete(ctx context.Context) (evidence.Time, error) {
+	calledAt := f.freshness.counter.Read()
+	for {
+		state := f.freshness.getState()
+		completeThrough, err := f.GetCompleteThrough(ctx)
+		if err != nil || ctx.Err() != nil || state.covered != nil && state.covered.requestedAt > calledAt {
+			return completeThrough, cmp.Or(err, ctx.Err())
+		}
+		live, cancel := context.WithTimeout(ctx, f.freshness.getRemainingTime(state.covered))
+		if state.latest != nil && state.latest.requestedAt > calledAt {
+			wait.ForValue(live, state.changed)
+		} else if _, err := f.attestations.Request(live); err != nil {
+			wait.ForDuration(live, retryInterval)
+		}
+		cancel()
+	}
+}
+
+// RequestAttestation passes a downstream follower's nonce on. It refuses while this one is not live, so that the other moves on at once.
+func (f *Follower) RequestAttestation(ctx context.Context, nonce attestation.Nonce) (*attestation.Attestation, error) {
+	if _, err := f.GetCompleteThrough(ctx); err != nil {
+		return nil, err
+	}
+	return f.attestations.Request(ctx, nonce)
+}
+
+// collectAttestation is the Collect of f.attestations. The session's end is its timeout.
+func (f *Follower) collectAttestation(nonce attestation.Nonce) (*attestation.Attestation, error) {
+	current, part, requestedAt := f.session.Load(), f.history.GetLastPart(), f.freshness.counter.Read()
+	if current == nil {
+		return nil, nodeerror.ErrCatchingUp
+	}
+	signed, err := current.fetchAttestation(current.ctx, part.File.Roster, nonce)
+	if err != nil {
+		return nil, err
+	}
+	f.freshness.updateState(&attested{Checkpoint: signed.Checkpoint, part: part, requestedAt: requestedAt})
+	return signed, nil
+}

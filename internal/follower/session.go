@@ -1,0 +1,132 @@
+package follower
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/hillcrest-clearing/quorate/client"
+	"github.com/hillcrest-clearing/quorate/internal/broadcast"
+	"github.com/hillcrest-clearing/quorate/internal/config"
+	"github.com/hillcrest-clearing/quorate/internal/wait"
+)
+
+// upstream is an item of follow.
+type upstream struct {
+	config.Upstream
+	// lastError is nil, or what has ended the last session, until another one makes the follower live.
+	lastError atomic.Pointer[string]
+	// timeoutShift doubles the timeout for an upstream that is too slow to transfer one frame in it. It belongs to runSessions.
+	timeoutShift int
+}
+
+// session is the use of one upstream. All its requests end with ctx.
+type session struct {
+	*connection
+	upstream *upstream
+	ctx      context.Context
+	end      context.CancelCauseFunc
+}
+
+// errStorage marks a failure that is not the upstream's.
+var errStorage = errors.New("cannot write to data_dir")
+
+// ListUpstreams returns the state of each item of follow.
+func (f *Follower) ListUpstreams() (list []client.UpstreamStatus) {
+	current := f.session.Load()
+	for _, each := range f.upstreams {
+		list = append(list, client.UpstreamStatus{
+			URL: each.URL, InUse: current != nil && current.upstream == each && current.ctx.Err() == nil,
+			LastError: *cmp.Or(each.lastError.Load(), new("")),
+		})
+	}
+	return list
+}
+
+// runSessions takes the upstreams in turn.
+func (f *Follower) runSessions(ctx context.Context) {
+	for {
+		minDuration := time.After(4 * retryInterval)
+		for _, each := range f.upstreams {
+			err := f.runSession(ctx, each)
+			if ctx.Err() != nil || f.rival != nil {
+				return
+			}
+			if previous := each.lastError.Swap(new(err.Error())); previous == nil || *previous != err.Error() {
+				f.logger.Warn("the follower tries the next upstream", "failed", each.URL, "error", err)
+			}
+		}
+		if _, ok := wait.ForValue(ctx, minDuration); !ok {
+			return
+		}
+	}
+}
+
+// runSession returns why target is of no further use.
+func (f *Follower) runSession(ctx context.Context, target *upstream) error {
+	opened, err := openConnection(f.settings, target.Upstream)
+	if err != nil {
+		return err
+	}
+	defer opened.transport.CloseIdleConnections()
+	ctx, end := context.WithCancelCause(ctx)
+	current := &session{connection: opened, upstream: target, ctx: ctx, end: end}
+	f.session.Store(current)
+	var tasks sync.WaitGroup
+	var refusal atomic.Pointer[error]
+	tasks.Go(func() { f.requestAttestations(ctx, &refusal) })
+	tasks.Go(func() { end(f.watchSession(current, &refusal)) })
+	end(f.copyHistory(current))
+	tasks.Wait()
+	return context.Cause(ctx)
+}
+
+// requestAttestations keeps one fresh. It stores the result of each request in refusal.
+func (f *Follower) requestAttestations(ctx context.Context, refusal *atomic.Pointer[error]) {
+	for delay := time.Duration(0); wait.ForDuration(ctx, delay); {
+		_, err := f.attestations.Request(ctx)
+		if refusal.Store(&err); err != nil {
+			delay = 2 * retryInterval
+		} else {
+			delay = broadcast.ComputeMaxLag(f.GetRoster()) / 5
+		}
+	}
+}
+
+// watchSession returns once the follower has lacked a covered attestation of the session for a timeout. No other progress counts,
+// since a faulty upstream can send a little of everything. During a catch-up the upstreams therefore take turns.
+func (f *Follower) watchSession(current *session, refusal *atomic.Pointer[error]) error {
+	const maxTimeoutShift = 4
+	target, startedAt := current.upstream, f.freshness.counter.Read()
+	for lastAt := startedAt; current.ctx.Err() == nil; {
+		state := f.freshness.getState()
+		if state.covered != nil && state.covered.requestedAt > lastAt {
+			if lastAt == startedAt {
+				f.logger.Info("the follower is live", "upstream", target.URL)
+			}
+			lastAt, target.timeoutShift = state.covered.requestedAt, 0
+			target.lastError.Store(nil)
+		}
+		remaining := lastAt + broadcast.ComputeMaxLag(f.GetRoster())<<target.timeoutShift - f.freshness.counter.Read()
+		if remaining <= 0 {
+			break
+		}
+		timeout, cancel := context.WithTimeout(current.ctx, remaining)
+		wait.ForValue(timeout, state.changed)
+		cancel()
+	}
+	if current.ctx.Err() == nil && current.transferCount.Load() > 0 {
+		target.timeoutShift = min(target.timeoutShift+1, maxTimeoutShift)
+	}
+	switch err := refusal.Load(); {
+	case err != nil && *err != nil:
+		return *err
+	case err == nil || !f.freshness.isFresh(f.freshness.getState().latest):
+		return errors.New("the upstream has supplied no attestation in time")
+	}
+	return fmt.Errorf("the upstream has not supplied all attested links within %s", broadcast.ComputeMaxLag(f.GetRoster()))
+}
