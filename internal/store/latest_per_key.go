@@ -104,13 +104,15 @@ func (t *keyTable) isNeeded(digest keyDigest, latest evidence.Time) bool {
 type seriesID struct {
 	digest    keyDigest
 	topicBits uint64
-	part      int
+	part      index.Scanner
 }
 
 type series struct {
 	seriesID
 	// latest is at least the end of each interval that the search selects.
 	latest evidence.Time
+	// partIndex is higher for a newer part.
+	partIndex int
 }
 
 // seriesScan adds the matches of a linkRange that its table needs.
@@ -125,6 +127,8 @@ type seriesScan struct {
 	isRead map[uint64]bool
 	// next is the keyDigest.high at which the scan continues.
 	next index.Term
+	// resumeTimes has, for each series within which a step has ended, the time above which it is read.
+	resumeTimes map[seriesID]evidence.Time
 }
 
 func (s *seriesScan) addMatches(ctx context.Context) error {
@@ -176,7 +180,7 @@ func (s *seriesScan) prepareScan(a *archive) error {
 	s.recent = slices.Concat(
 		index.SortEntries(a.listAppended(memtables, index.KindSeries)...),
 		index.SortEntries(a.listAppended(memtables, index.KindSeriesTime)...))
-	if s.isRead = map[uint64]bool{}; s.Filter.Range != nil {
+	if s.isRead, s.resumeTimes = map[uint64]bool{}, map[seriesID]evidence.Time{}; s.Filter.Range != nil {
 		s.maxLatest = min(s.maxLatest, max(s.Filter.Range.Latest, s.Filter.Range.Latest.Add(a.roster.Limits.MaxStampWidth)))
 	}
 	if !s.Filter.hasTopics() {
@@ -197,7 +201,7 @@ func (s *seriesScan) readNextKeys(a *archive) error {
 	for _, run := range runs {
 		parts = append(parts, run)
 	}
-	parts = append(parts, s.recent)
+	parts = append(parts, &s.recent)
 	listed, last, err := s.listSeries(parts, a.tuning.roundLinkCount)
 	if err != nil {
 		return a.reportIndexDamage(err)
@@ -205,10 +209,9 @@ func (s *seriesScan) readNextKeys(a *archive) error {
 	deadline := newStepDeadline()
 	for position := range listed {
 		current := &listed[position]
-		if position > 0 && current.digest.high != listed[position-1].digest.high && deadline.hasPassed() {
-			s.next = current.digest.high
+		if s.next = current.digest.high; position > 0 && s.next != listed[position-1].digest.high && deadline.hasPassed() {
 			return nil
-		} else if err := s.readSeries(a, current, parts[current.part]); err != nil {
+		} else if isDone, err := s.readSeries(a, current, deadline); err != nil || !isDone {
 			return err
 		}
 	}
@@ -225,9 +228,9 @@ func (s *seriesScan) listSeries(parts []index.Scanner, maxCount int) (listed []s
 			found := series{
 				seriesID: seriesID{
 					digest:    keyDigest{high: term & index.MaxSuffix, low: key &^ seriesTopicMask},
-					topicBits: key & seriesTopicMask, part: partIndex,
+					topicBits: key & seriesTopicMask, part: part,
 				},
-				latest: min(decodeTime(value), s.maxLatest),
+				latest: min(decodeTime(value), s.maxLatest), partIndex: partIndex,
 			}
 			if found.digest.high > last {
 				return false
@@ -250,25 +253,35 @@ func (s *seriesScan) listSeries(parts []index.Scanner, maxCount int) (listed []s
 		if first.digest.high != second.digest.high {
 			return cmp.Compare(first.digest.high, second.digest.high)
 		}
-		return cmp.Or(cmp.Compare(second.latest, first.latest), cmp.Compare(second.part, first.part))
+		return cmp.Or(cmp.Compare(second.latest, first.latest), cmp.Compare(second.partIndex, first.partIndex))
 	})
 	return listed, last, nil
 }
 
 // readSeries reads the links of a series, the last in time first, until the table needs no earlier one.
-func (s *seriesScan) readSeries(a *archive, current *series, part index.Scanner) (err error) {
+// That takes several steps only if the search rejects many, as it does those that are delivered after its snapshot.
+func (s *seriesScan) readSeries(a *archive, current *series, deadline stepDeadline) (isDone bool, err error) {
+	if resumeTime, isResumed := s.resumeTimes[current.seriesID]; isResumed {
+		current.latest = resumeTime
+	}
 	isNeeded := func(latest evidence.Time) bool {
 		return (s.Filter.Range == nil || latest >= s.Filter.Range.Earliest) && s.table.isNeeded(current.digest, latest)
 	}
 	if !isNeeded(current.latest) {
-		return nil
+		return true, nil
 	}
-	term := current.digest.getSeriesTerm(current.topicBits)
-	indexError := part.ScanTerms(term, ^encodeTime(current.latest), term, func(_ index.Term, key, value uint64) bool {
+	term, entryCount := current.digest.getSeriesTerm(current.topicBits), 0
+	isDone = true
+	indexError := current.part.ScanTerms(term, ^encodeTime(current.latest), term, func(_ index.Term, key, value uint64) bool {
 		ordinal, sender := value>>seriesSenderBits, int(value&(1<<seriesSenderBits-1))
-		if !isNeeded(decodeTime(^key)) {
+		switch latest := decodeTime(^key); {
+		case !isNeeded(latest):
 			return false
-		} else if ordinal >= s.end.linkCount || s.isRead[ordinal] || s.Filter.Sender != nil && *s.Filter.Sender != sender {
+		case entryCount >= a.tuning.roundLinkCount && latest < current.latest && deadline.hasPassed():
+			s.resumeTimes[current.seriesID], isDone = latest, false
+			return false
+		}
+		if entryCount++; ordinal >= s.end.linkCount || s.isRead[ordinal] || s.Filter.Sender != nil && *s.Filter.Sender != sender {
 			return true
 		}
 		var found *row
@@ -284,7 +297,7 @@ func (s *seriesScan) readSeries(a *archive, current *series, part index.Scanner)
 		return err == nil
 	})
 	if indexError != nil {
-		return a.reportIndexDamage(indexError)
+		return false, a.reportIndexDamage(indexError)
 	}
-	return err
+	return isDone, err
 }

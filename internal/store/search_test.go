@@ -7,6 +7,7 @@ import (
 	"math"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -15,6 +16,7 @@ import (
 	"github.com/hillcrest-clearing/quorate/internal/store/index"
 	"github.com/hillcrest-clearing/quorate/internal/store/periodfile"
 	"github.com/hillcrest-clearing/quorate/internal/testkit/searchmodel"
+	"github.com/hillcrest-clearing/quorate/internal/timeslice"
 )
 
 var testRef = evidence.Ref{Sender: "node-1", Sequence: 3}
@@ -173,5 +175,28 @@ func TestSearchesReadOutdatedLinks(t *testing.T) {
 	}
 	if outdated := store.archive.getOutdated(); outdated.First == 0 {
 		t.Errorf("the outdated links are %+v, expected progress", outdated)
+	}
+}
+
+func TestLatestPerKeyResumesWithinASeries(t *testing.T) {
+	t.Parallel()
+	const lastVisibleSequence = 10
+	store, load := openTestStore(t, vfs.NewMem()), newWorkload(6)
+	load.commitRandom(t, store, 300)
+	isVisible := func(_ int, sequence uint64) bool {
+		time.Sleep(timeslice.Duration / 10) // A step ends within a few links.
+		return sequence <= lastVisibleSequence
+	}
+	search := Search{Sources: []Source{{Store: store, IsVisible: isVisible}}, MaxLatest: math.MaxInt64}
+	matches, err := search.FindLatestPerKey(t.Context(), 100)
+	requireNoError(t, err)
+	actual, err := ReadMatches(t.Context(), matches)
+	requireNoError(t, err)
+	visible := slices.DeleteFunc(load.model.listRecords(Filter{}), func(record evidence.Record) bool {
+		return record.Sequence > lastVisibleSequence
+	})
+	expected, _ := searchmodel.ComputeAnswer(&client.Query{LatestPerKey: true}, visible)
+	if len(actual) == 0 || !slices.EqualFunc(actual, expected, func(a, b evidence.Record) bool { return a.Digest == b.Digest }) {
+		t.Errorf("%d records differ from the expected %d", len(actual), len(expected))
 	}
 }

@@ -89,8 +89,8 @@ func (s *timeScan) addMatches(ctx context.Context) error {
 
 // takeRows does one round at the near end of the remaining ordinals.
 func (s *timeScan) takeRows(a *archive) ([]row, error) {
-	const growthFactor = 4
-	scan, first := rowScan{Filter: s.Filter}, s.first
+	const growthFactor, minRowCount = 4, 32
+	scan, first := rowScan{Filter: s.Filter, maxRowCount: min(max(s.list.maxCount, minRowCount), a.tuning.roundLinkCount)}, s.first
 	if s.list.IsDescending {
 		first = s.end - min(s.chunkSize, s.end-s.first)
 	}
@@ -104,7 +104,7 @@ func (s *timeScan) takeRows(a *archive) ([]row, error) {
 		s.chunkSize = next - first
 		return nil, nil
 	default:
-		if s.end = first; len(rows)*growthFactor <= a.tuning.roundLinkCount {
+		if s.end = first; len(rows)*growthFactor <= scan.maxRowCount {
 			s.chunkSize *= growthFactor
 		}
 	}

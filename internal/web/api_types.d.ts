@@ -25,6 +25,7 @@ interface Bulletin extends BulletinReference {
 interface BulletinPage {
   bulletins: Bulletin[];
   next_page_token?: string;
+  overlapping_keys?: string[];
   /** Absent if the node is not current, so that the page may omit bulletins. */
   lost?: Record<string, number>;
   complete_through?: string;

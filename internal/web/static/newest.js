@@ -109,7 +109,7 @@ class BackwardReader {
 }
 
 /**
- * Returns the newest maxCount bulletins of ranges, newest first. Queries have no descending order, so this merges the senders backward.
+ * Returns the newest maxCount bulletins of ranges, newest first, by merging the senders backward.
  * @param {BulletinLoader} loader
  * @param {SequenceRange[]} ranges
  * @param {number} maxCount

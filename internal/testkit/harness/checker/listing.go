@@ -40,6 +40,13 @@ func (c *checker) isListingExcused(listing *history.Listing) bool {
 
 func (c *checker) checkListing(listing *history.Listing) {
 	member, at := listing.Member, listing.Span.End
+	if listing.Kind != history.Replay && !listing.AllowsStale && listing.CompleteThrough == nil && c.getGeneration() == 0 {
+		c.failf(Completeness, member, at, "%s has no complete_through", listing.Path)
+	}
+	if listing.Kind == history.TimeOrder {
+		c.checkTimeOrder(listing)
+		return
+	}
 	heads, isListed := make([]uint64, c.Setup.MemberCount), make(map[recordKey]bool, len(listing.Records))
 	for _, item := range listing.Records {
 		sender := int(item.Sender)
@@ -53,9 +60,6 @@ func (c *checker) checkListing(listing *history.Listing) {
 			record != nil && record.decoded != nil && !listing.SelectsRecord(record.decoded) {
 			c.failf(Completeness, member, at, "%s has %s, which it does not select", listing.Path, formatRecordName(sender, item.Sequence))
 		}
-	}
-	if listing.Kind != history.Replay && !listing.AllowsStale && listing.CompleteThrough == nil && c.getGeneration() == 0 {
-		c.failf(Completeness, member, at, "%s has no complete_through", listing.Path)
 	}
 	for sender, records := range c.delivered {
 		for index := range records {

@@ -71,11 +71,13 @@ func (c *checker) checkDeclaredLoss() {
 		}
 	}
 	for _, listing := range c.Listings {
-		if listing.Kind != history.Search || !listing.IsSuccess() || listing.AllowsStale || listing.CompleteThrough == nil {
+		// A lost record that precedes the latest of a key does not matter.
+		isSearch := listing.Kind == history.Search || listing.Kind == history.TimeOrder && (!listing.IsLatestPerKey || listing.Key == "")
+		if !isSearch || !listing.IsSuccess() || listing.AllowsStale || listing.CompleteThrough == nil {
 			continue
 		}
 		for _, record := range lostRecords {
-			if listing.SelectsRecord(record) {
+			if listing.SelectsRecord(record) && (listing.AsOf == nil || record.Interval.Latest <= *listing.AsOf) {
 				c.failf(Recovery, listing.Member, listing.Span.End, "%s has complete_through, but selects the lost %s",
 					listing.Path, formatRecordName(record.Sender, record.Sequence))
 				break

@@ -1,8 +1,11 @@
 package history
 
 import (
+	"slices"
+	"strings"
 	"time"
 
+	"github.com/hillcrest-clearing/quorate/client"
 	"github.com/hillcrest-clearing/quorate/evidence"
 )
 
@@ -13,6 +16,8 @@ type ListingKind string
 const (
 	Search ListingKind = "search"
 	Export ListingKind = "export"
+	// TimeOrder is a search with an order.
+	TimeOrder ListingKind = "search_in_time_order"
 	// Replay is the start of a stream from an earlier position.
 	Replay ListingKind = "stream"
 )
@@ -23,17 +28,21 @@ const AllSenders = -1
 // Filter selects records.
 type Filter struct {
 	Sender int
-	// Topic and ID select every record if they are zero, and TimeRange if it is nil.
-	Topic     string
-	ID        uint64
-	TimeRange *evidence.Interval
+	// The next fields select every record if they are zero.
+	Topic, TopicPrefix, Key string
+	Ref                     evidence.Ref
+	ID                      uint64
+	TimeRange               *evidence.Interval
 	// After is nil, or holds the sequence of each sender above which the selection starts.
 	After []uint64
 }
 
 // SelectsRecord reports whether record passes f.
 func (f *Filter) SelectsRecord(record *Record) bool {
-	return (f.Sender == AllSenders || f.Sender == record.Sender) && (f.Topic == "" || f.Topic == record.Topic) &&
+	hasTopic := f.Topic+f.TopicPrefix == "" || f.Topic != "" && f.Topic == record.Topic ||
+		f.TopicPrefix != "" && strings.HasPrefix(record.Topic, f.TopicPrefix)
+	return (f.Sender == AllSenders || f.Sender == record.Sender) && hasTopic && (f.Key == "" || f.Key == record.Key) &&
+		(f.Ref.Sender == "" || slices.Contains(record.Refs, f.Ref)) &&
 		(f.ID == 0 || f.ID == record.ID) && (f.TimeRange == nil || f.TimeRange.Overlaps(record.Interval)) &&
 		(f.After == nil || record.Sequence > f.After[record.Sender])
 }
@@ -54,6 +63,14 @@ type Listing struct {
 	CompleteThrough *evidence.Time
 	// ProvenPeriod is the period whose deliveries an export has in full according to its checkpoints, or nil.
 	ProvenPeriod *evidence.Interval
+
+	// The other fields are those of the kind TimeOrder.
+	Order           client.Order
+	IsLatestPerKey  bool
+	AsOf            *evidence.Time
+	OverlappingKeys []string
+	// Position is nil, or holds the sequence of each sender after which a stream continues.
+	Position []uint64
 }
 
 // Outcome is a request for the state of an id.

@@ -159,7 +159,8 @@ type Record struct {
 	Sequence uint64
 	// ID is 0 if the harness did not generate the record's id.
 	ID                      uint64
-	Topic                   string
+	Topic, Key              string
+	Refs                    []evidence.Ref
 	RecordHash, ContentHash Hash
 	Interval                evidence.Interval
 }

@@ -3,9 +3,11 @@ package observer
 import (
 	"bufio"
 	"bytes"
+	"cmp"
 	"context"
 	"fmt"
 	"io"
+	"math"
 	"math/rand/v2"
 	"net/http"
 	"net/url"
@@ -48,11 +50,29 @@ func (o *Observer) encodeQuery(listing *history.Listing) url.Values {
 	if listing.Topic != "" {
 		query.Set("topic", listing.Topic)
 	}
+	if listing.TopicPrefix != "" {
+		query.Set("topic_prefix", listing.TopicPrefix)
+	}
+	if listing.Key != "" {
+		query.Set("key", listing.Key)
+	}
+	if ref := listing.Ref; ref.Sender != "" {
+		query.Set("ref", fmt.Sprintf("%s:%d", ref.Sender, ref.Sequence))
+	}
+	if listing.Kind == history.TimeOrder {
+		query.Set("order", string(listing.Order))
+		query.Set("latest_per_key", strconv.FormatBool(listing.IsLatestPerKey))
+	}
+	if listing.AsOf != nil {
+		query.Set("as_of", listing.AsOf.String())
+	}
 	if listing.ID != 0 {
 		query.Set("id", formatID(listing.ID))
 	}
 	if listing.TimeRange != nil {
 		query.Set("from_time", listing.TimeRange.Earliest.String())
+	}
+	if listing.TimeRange != nil && listing.TimeRange.Latest != math.MaxInt64 {
 		query.Set("to_time", listing.TimeRange.Latest.String())
 	}
 	if listing.AllowsStale {
@@ -87,14 +107,45 @@ func (o *Observer) probeSearch(ctx context.Context, random *rand.Rand) {
 	default:
 		listing.TimeRange = o.drawTimeRange(random)
 	}
+	if random.IntN(4) == 0 {
+		listing.Filter = o.drawLabelFilter(random, true)
+	}
 	o.searchRecords(ctx, listing, 20+random.IntN(200))
+}
+
+// drawLabelFilter returns a filter by key, by topics, by nothing else than the sender, or, if allowsRef, by reference.
+func (o *Observer) drawLabelFilter(random *rand.Rand, allowsRef bool) history.Filter {
+	filter := history.Filter{Sender: o.drawSender(random)}
+	switch choice := random.IntN(5); {
+	case choice < 2:
+		filter.Key = o.getKey(random.Uint64())
+	case choice == 2:
+		filter.Topic, filter.TopicPrefix = o.getTopic(random.Uint64()), o.getTopic(random.Uint64())
+	case choice == 3 && allowsRef:
+		filter.Ref = o.listRefs(refInterval * random.Uint64N(refCount))[0]
+	}
+	return filter
+}
+
+// probeTimeOrder searches in time order: for the latest bulletin of each key, or else within a time range.
+func (o *Observer) probeTimeOrder(ctx context.Context, random *rand.Rand) {
+	listing := history.Listing{
+		Kind: history.TimeOrder, Filter: o.drawLabelFilter(random, true), AllowsStale: random.IntN(4) == 0,
+		Order: []client.Order{client.OrderTime, client.OrderTimeDescending}[random.IntN(2)], IsLatestPerKey: random.IntN(3) > 0,
+	}
+	if !listing.IsLatestPerKey {
+		listing.TimeRange = o.drawTimeRange(random)
+	} else if random.IntN(3) == 0 {
+		listing.AsOf = &o.drawTimeRange(random).Latest
+	}
+	o.searchRecords(ctx, listing, 10+random.IntN(40))
 }
 
 // searchRecords reads all pages of the search that listing describes, and reports whether the node served them.
 func (o *Observer) searchRecords(ctx context.Context, listing history.Listing, pageSize int) bool {
 	query, generation := o.encodeQuery(&listing), o.generationStart.Load()
 	query.Set("limit", strconv.Itoa(pageSize))
-	listing.Kind, listing.Path = history.Search, "/v1/bulletins?"+query.Encode()
+	listing.Kind, listing.Path = cmp.Or(listing.Kind, history.Search), "/v1/bulletins?"+query.Encode()
 	for pageIndex := 0; pageIndex == 0 || listing.IsSuccess() && query.Get("page_token") != ""; pageIndex++ {
 		exchange, _ := o.exchangeRequest(ctx, "/v1/bulletins?"+query.Encode(), nil, func(body []byte) error {
 			var page recordList
@@ -103,6 +154,10 @@ func (o *Observer) searchRecords(ctx context.Context, listing history.Listing, p
 				err = o.appendRecord(&listing, page.Bulletins[index])
 			}
 			listing.CompleteThrough = page.CompleteThrough
+			listing.OverlappingKeys = append(listing.OverlappingKeys, page.OverlappingKeys...)
+			for index := len(listing.Position); page.Position != nil && index < len(o.Roster.Members); index++ {
+				listing.Position = append(listing.Position, page.Position.After[o.Roster.Members[index].Name])
+			}
 			query.Set("page_token", page.NextPageToken)
 			return err
 		})
@@ -171,8 +226,14 @@ func (o *Observer) probeReplay(ctx context.Context, random *rand.Rand) {
 		return
 	}
 	listing := history.Listing{Kind: history.Replay, Filter: history.Filter{Sender: o.drawSender(random), After: start.sequences}}
-	if random.IntN(4) == 0 {
+	switch random.IntN(8) {
+	case 0, 1:
 		listing.Topic = o.getTopic(random.Uint64())
+	case 2:
+		listing.Filter = o.drawLabelFilter(random, false)
+		listing.After = start.sequences
+	case 3:
+		listing.TimeRange = &evidence.Interval{Earliest: o.drawTimeRange(random).Earliest, Latest: math.MaxInt64}
 	}
 	query := o.encodeQuery(&listing)
 	if start.member == o.member {

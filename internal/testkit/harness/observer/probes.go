@@ -47,6 +47,7 @@ func (o *Observer) RunProbes(ctx context.Context, isEnabled func() bool) {
 			{10, func(random *rand.Rand) { o.probeDeadlines(ctx, random) }},
 			{20, func(random *rand.Rand) { o.probeOutcome(ctx, random, o.drawAttempt(random)) }},
 			{10, func(random *rand.Rand) { o.repeatAttempt(ctx, random) }},
+			{10, func(random *rand.Rand) { o.probeTimeOrder(ctx, random) }},
 		}...)
 	}
 	for index, probe := range kinds {

@@ -16,6 +16,7 @@ import (
 	"github.com/go-json-experiment/json/jsontext"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/hillcrest-clearing/quorate/client"
 	"github.com/hillcrest-clearing/quorate/evidence"
 	"github.com/hillcrest-clearing/quorate/internal/testkit/harness/history"
 	"github.com/hillcrest-clearing/quorate/internal/testkit/harness/load"
@@ -81,9 +82,7 @@ func (b *requestBuffers) encodeRequest(session *Session, first bulletin, publish
 		b.body = load.AppendBody(b.body[:0], session.Seed, publish.ID, first.bodySize)
 		publish.ContentHash, publish.BodySize = computeHash(b.body), len(b.body)
 		b.request = strconv.AppendUint(append(b.request, `{"id":"`+idPrefix...), publish.ID, 10)
-		if topic := session.getTopic(publish.ID); topic != "" {
-			b.request = append(append(b.request, `","topic":"`...), topic...)
-		}
+		b.request = session.appendLabels(b.request, publish.ID)
 		if publish.NotAfter != 0 {
 			b.request = append(append(b.request, `","not_after":"`...), publish.NotAfter.String()...)
 		}
@@ -134,6 +133,8 @@ type recordList struct {
 	Dropped         []int            `json:"dropped"`
 	NextPageToken   string           `json:"next_page_token"`
 	CompleteThrough *evidence.Time   `json:"complete_through"`
+	OverlappingKeys []string         `json:"overlapping_keys"`
+	Position        *client.Position `json:"position"`
 }
 
 // parseAcknowledgement sets the Sequence and RecordHash of publishes.

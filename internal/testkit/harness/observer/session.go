@@ -6,6 +6,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -128,10 +129,11 @@ func (s *Session) decodeRecord(line []byte) (history.Record, error) {
 	}
 	decoded := history.Record{
 		Sender: int(summary.Sender), Sequence: summary.Sequence, RecordHash: summary.RecordHash,
-		ContentHash: computeHash(record.Body), Interval: record.Interval, Topic: record.Topic,
+		ContentHash: computeHash(record.Body), Interval: record.Interval, Topic: record.Topic, Key: record.GetKey(), Refs: record.Refs,
 	}
-	if number, isGenerated := strings.CutPrefix(record.ID, idPrefix); isGenerated && len(record.Headers)+len(record.Refs) == 0 {
-		if id, err := strconv.ParseUint(number, 10, 64); err == nil && record.Topic == s.getTopic(id) {
+	if number, isGenerated := strings.CutPrefix(record.ID, idPrefix); isGenerated && len(record.Headers) == min(1, len(decoded.Key)) {
+		id, err := strconv.ParseUint(number, 10, 64)
+		if err == nil && record.Topic == s.getTopic(id) && decoded.Key == s.getKey(id) && slices.Equal(record.Refs, s.listRefs(id)) {
 			decoded.ID = id
 		}
 	}
@@ -139,14 +141,6 @@ func (s *Session) decodeRecord(line []byte) (history.Record, error) {
 }
 
 func formatID(id uint64) string { return idPrefix + strconv.FormatUint(id, 10) }
-
-// getTopic returns the topic of the bulletin with id.
-func (s *Session) getTopic(id uint64) string {
-	if !s.HasExtendedProbes {
-		return ""
-	}
-	return "topic-" + strconv.FormatUint(id%topicCount, 10)
-}
 
 // scanRecord reads the sender and the sequence of a record, and hashes it up to the end
 // of its digest, after which only node-local fields follow.
