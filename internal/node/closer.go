@@ -179,6 +179,16 @@ func (d *closerDriver) wrapAnswer(answer []byte) []byte {
 	return answer
 }
 
+// getPreparedTerms returns nil unless the stored seal has a prepare certificate.
+func (d *closerDriver) getPreparedTerms() *evidence.ClosingTerms {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	if d.stored == nil {
+		return nil
+	}
+	return d.stored.Terms
+}
+
 func (d *closerDriver) runTicks(ctx context.Context) {
 	if _, ok := wait.ForValue(ctx, d.workSignal); !ok {
 		return

@@ -52,7 +52,7 @@ func (n *Node) runEngine(ctx context.Context) error {
 		return err
 	}
 	n.closer.setReadyLocks(state.Links)
-	audit := startVoteAudit(n.superblock, n.history.ListParts()[n.roster.Epoch-1].File, n.self, &state)
+	audit := startVoteAudit(n.superblock, n.history.ListParts()[n.roster.Epoch-1].File, n.self, &state, n.closer.getPreparedTerms)
 	config := broadcast.Config{
 		Roster: n.roster, Self: n.self, Signer: n.driver.key, Lottery: election.NewLottery(n.roster, n.self, n.driver.key),
 		VoterState: n.getVoterState(), IsCopy: n.superblock.IsCopy(), SkippedPeers: n.listSkippedPeers(),

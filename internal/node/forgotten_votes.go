@@ -21,10 +21,14 @@ type voteAudit struct {
 	locks map[evidence.Digest]bool
 	// ownIncarnation is the highest one of the member's own links among those.
 	ownIncarnation uint64
+	// getPreparedTerms returns the terms of the closing for which the member's seal has a prepare certificate, or nil.
+	getPreparedTerms func() *evidence.ClosingTerms
 }
 
 // startVoteAudit precedes the start of an engine from state, in the epoch of file. It audits the closings at once.
-func startVoteAudit(listed *superblock.Superblock, file *evidence.RosterFile, self int, state *store.State) *voteAudit {
+func startVoteAudit(
+	listed *superblock.Superblock, file *evidence.RosterFile, self int, state *store.State, getPreparedTerms func() *evidence.ClosingTerms,
+) *voteAudit {
 	for _, successor := range file.ListEpochs()[1:] {
 		closed := successor.Predecessor.Roster
 		voter, isMember := closed.FindMember(file.Roster.Members[self].Name)
@@ -32,7 +36,7 @@ func startVoteAudit(listed *superblock.Superblock, file *evidence.RosterFile, se
 			listed.ReportClosingVote(closed.Epoch)
 		}
 	}
-	audit := &voteAudit{superblock: listed, roster: file.Roster, self: self}
+	audit := &voteAudit{superblock: listed, roster: file.Roster, self: self, getPreparedTerms: getPreparedTerms}
 	audit.loadState(state)
 	return audit
 }
@@ -74,6 +78,11 @@ func (a *voteAudit) hasOwnLaterBatch(link evidence.Delivery) bool {
 func (a *voteAudit) hasForgottenReadyVote(link evidence.Delivery) bool {
 	ready := link.Ready
 	if ready.Height <= a.heads[ready.Sender].Height || a.locks[ready.Digest] || !a.roster.IsConfirmed(link) {
+		return false
+	}
+	// The certificate of a closing confirms its heads too. A commit vote follows a sync of the seal, and not of those links.
+	terms := a.getPreparedTerms()
+	if terms != nil && link.Certificate.Entries[0] == a.roster.ComputeClosingDigest(evidence.TagClosing, terms) {
 		return false
 	}
 	vote := findVote(link.Certificate, a.self)

@@ -50,13 +50,41 @@ func TestOnlyASignatureThatFollowsALostSyncProvesARollback(t *testing.T) {
 		} {
 			state := store.State{Heads: make([]evidence.Head, 4), Locks: store.Locks{Certified: test.stored}}
 			state.Heads[sender] = test.head
-			audit := voteAudit{roster: group.Roster, self: test.self}
+			audit := voteAudit{roster: group.Roster, self: test.self, getPreparedTerms: func() *evidence.ClosingTerms { return nil }}
 			audit.loadState(&state)
 			for _, write := range []store.Write{{Locks: store.Locks{Certified: test.supplied}}, {Deliveries: test.supplied}} {
 				if actual := audit.provesRollback(&write); actual != test.expected {
 					t.Errorf("%s, IsTwoPhase %t: provesRollback is %t, expected %t", name, group.IsTwoPhase(), actual, test.expected)
 				}
 			}
+		}
+	}
+}
+
+// A member commits to terms with a prepare certificate without holding their heads. Any peer can push those after its restart.
+func TestCommitVoteProvesARollbackOnlyOfASealWithoutItsTerms(t *testing.T) {
+	t.Parallel()
+	const voter, sender, now = 0, 3, evidence.Time(1 << 60)
+	group := testroster.NewGroup(4)
+	opening := group.SignOpening(sender, 1, evidence.Head{})
+	link := group.SignLink(evidence.Head{}, opening, group.Certify(now, opening))
+	terms := &evidence.ClosingTerms{Heads: []evidence.Position{sender: link.GetHead().Position}}
+	closing := group.CertifyDigests(now, group.BuildClosingBlock(terms, now).Entries...)
+	for name, test := range map[string]struct {
+		prepared    *evidence.ClosingTerms
+		certificate *evidence.Certificate
+		expected    bool
+	}{
+		"commit vote with its terms":    {terms, closing, false},
+		"commit vote without its terms": {nil, closing, true},
+		"commit vote with other terms":  {&evidence.ClosingTerms{Heads: make([]evidence.Position, 4)}, closing, true},
+		"ready vote with terms":         {terms, group.Confirm(now, link.Ready), true},
+	} {
+		audit := voteAudit{roster: group.Roster, self: voter, getPreparedTerms: func() *evidence.ClosingTerms { return test.prepared }}
+		audit.loadState(&store.State{Heads: make([]evidence.Head, 4)})
+		write := store.Write{Deliveries: []evidence.Delivery{{Link: link, Certificate: test.certificate}}}
+		if actual := audit.provesRollback(&write); actual != test.expected {
+			t.Errorf("%s: provesRollback is %t, expected %t", name, actual, test.expected)
 		}
 	}
 }
