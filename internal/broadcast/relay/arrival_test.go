@@ -24,7 +24,10 @@ func (r *testedRelay) runBlock(delays ...time.Duration) *wire.Block {
 		vote := evidence.Vote{Voter: index + 1, Interval: evidence.Interval{Latest: sentAt.Add(delay)}}
 		r.HandleVote(&wire.Vote{BlockDigest: block.Digest, Vote: vote})
 	}
-	r.Run()
+	if r.Run(); len(r.unverified) == 0 {
+		// After a miss, the relay briefly waits for a vote that does not count yet.
+		r.runFor(r.GetDeadline() - r.Member.Now.Counter)
+	}
 	r.verifyCertificate()
 	return block
 }

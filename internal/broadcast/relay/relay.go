@@ -169,8 +169,13 @@ func (r *Relay) HandleVote(message *wire.Vote) {
 	if voted == nil || voted.hasVoted[voter] || r.member.Now.Counter < r.ignoredUntil[voter] {
 		return
 	}
+	voted.hasVoted[voter], voted.futureVotes = true, append(voted.futureVotes, message.Vote)
+	r.countDueVotes(voted)
+}
+
+func (r *Relay) countDueVotes(voted *tally) {
 	hadQuorum := voted.quorumAt != 0
-	if voted.addVote(message.Vote); !hadQuorum && voted.quorumAt != 0 {
+	if voted.countDueVotes(); !hadQuorum && voted.quorumAt != 0 {
 		r.pacer.recordQuorumTime(voted.quorumAt-voted.sentAt, estimateBlockSize(voted.block))
 	}
 }
@@ -325,7 +330,7 @@ func (r *Relay) runTallies() {
 	var closed []*tally
 	r.deadline = local.Never
 	r.tallies = slices.DeleteFunc(r.tallies, func(open *tally) bool {
-		if open.certifyAt <= now && !r.isGroupRelay && open.lacksOwnEcho() {
+		if r.countDueVotes(open); open.certifyAt <= now && !r.isGroupRelay && open.lacksOwnEcho() {
 			// The faulty members could complete its votes to a hidden certificate, which would outrank this member's next attempt.
 			open.certifyAt = local.Never
 			open.closeAt = min(open.closeAt, now+2*open.getQuorumTime())

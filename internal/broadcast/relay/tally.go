@@ -23,6 +23,8 @@ type tally struct {
 	// votes are in order of arrival, one for each voter in hasVoted that is not ignored.
 	votes    []evidence.Vote
 	hasVoted []bool
+	// futureVotes are those of hasVoted that do not count yet.
+	futureVotes []evidence.Vote
 	// certifyAt is when the next certificate is due, and closeAt when the items without one have failed.
 	certifyAt, closeAt time.Duration
 	// sentCount counts the certificates that have left, and unverifiedCount those without a verdict.
@@ -83,8 +85,21 @@ func (t *tally) isCertifiable(item tallyItem) bool {
 	return t.hasQuorum(item) && item.missingTimelyCount <= 0
 }
 
+// countDueVotes leaves a vote in futureVotes while its time is far ahead. In a certificate of exactly a quorum, that time
+// would be the release time. An honest voter with such a wide interval waits as long for each round.
+func (t *tally) countDueVotes() {
+	const lifetimeDivisor = 8
+	maxLatest := t.member.Now.Time.Latest.Add(t.member.Roster.Limits.BlockLifetime / lifetimeDivisor)
+	t.futureVotes = slices.DeleteFunc(t.futureVotes, func(vote evidence.Vote) bool {
+		isDue := vote.Interval.Latest <= maxLatest
+		if isDue {
+			t.addVote(vote)
+		}
+		return isDue
+	})
+}
+
 func (t *tally) addVote(vote evidence.Vote) {
-	t.hasVoted[vote.Voter] = true
 	t.votes = append(t.votes, vote)
 	for index := range t.items {
 		if vote.Accepts(index) {
