@@ -19,19 +19,22 @@ import (
 func main() {
 	configPath := pflag.String("config", "", "TOML settings `file`")
 	isEquivocating := pflag.Bool("equivocate", false, "propose conflicting batches and stamps, and withhold their certificates")
+	replacedLink := pflag.String("replace-locks", "", "reveal one hidden certificate of a `link` after another: root or child")
 	config.AddNodeFlags(pflag.CommandLine)
 	pflag.Parse()
 	settings, err := config.LoadNode(*configPath, pflag.CommandLine)
 	if err != nil {
 		log.Fatal(err)
 	}
-	m := &member{isEquivocating: *isEquivocating}
+	m := &member{isEquivocating: *isEquivocating || *replacedLink != "", isReplacingLocks: *replacedLink != ""}
 	m.service, err = node.Open(settings, node.Environment{Counter: counter.NewRaw(), Logger: slog.Default(), WrapNetwork: m.wrapNetwork})
 	if err != nil {
 		log.Fatal(err)
 	}
 	go m.runCollector()
-	if m.isEquivocating {
+	if m.isReplacingLocks {
+		go (&sender{member: m}).replaceLocks(*replacedLink)
+	} else if m.isEquivocating {
 		go (&sender{member: m}).runIncarnations()
 	}
 	log.Fatal(m.service.Run(context.Background()))

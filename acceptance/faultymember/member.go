@@ -31,7 +31,11 @@ const (
 type member struct {
 	service        *node.Service
 	isEquivocating bool
-	send           atomic.Pointer[node.SendFunc]
+	// isReplacingLocks implies isEquivocating. The member then votes on no block of a peer.
+	isReplacingLocks bool
+	// lastRelay is the last peer that has proposed a fresh link.
+	lastRelay atomic.Int32
+	send      atomic.Pointer[node.SendFunc]
 	// votes maps the digest of an own block to a chan evidence.Vote.
 	votes sync.Map
 	// signatures maps the Latest of an own checkpoint statement to a chan evidence.MemberSignature.
@@ -82,7 +86,8 @@ func listPeers(n *node.Node) []int {
 // alterMessage returns what to send in place of the node's data, or nil.
 func (m *member) alterMessage(data []byte) []byte {
 	switch kind := wire.Kind(data[0]); {
-	case kind == wire.KindVote, m.isEquivocating && (kind == wire.KindSubmit || kind == wire.KindBlock):
+	case kind == wire.KindVote, m.isEquivocating && (kind == wire.KindSubmit || kind == wire.KindBlock),
+		m.isReplacingLocks && kind == wire.KindSupply:
 		return nil
 	case kind == wire.KindHeads:
 		n := m.service.GetNode()
@@ -125,7 +130,12 @@ func (m *member) answerMessage(n *node.Node, peer int, data []byte) bool {
 	noHeights := make([]uint64, roster.GetMemberCount())
 	switch message, _ := wire.Decode(roster, peer, data); message := message.(type) {
 	case *wire.Block:
-		m.sendData(wire.Append(nil, &wire.Vote{BlockDigest: message.Digest, Vote: signVote(n, message.Digest)}), peer)
+		if len(message.Proposed) > 0 {
+			m.lastRelay.Store(int32(peer))
+		}
+		if !m.isReplacingLocks {
+			m.sendData(wire.Append(nil, &wire.Vote{BlockDigest: message.Digest, Vote: signVote(n, message.Digest)}), peer)
+		}
 	case *wire.Vote:
 		return offerValue(&m.votes, message.BlockDigest, message.Vote)
 	case *wire.Query:

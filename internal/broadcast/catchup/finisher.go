@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/hillcrest-clearing/quorate/evidence"
 	"github.com/hillcrest-clearing/quorate/internal/broadcast/local"
 	"github.com/hillcrest-clearing/quorate/internal/wire"
 )
@@ -40,11 +41,12 @@ type Relay interface {
 }
 
 type finishTimer struct {
-	// nextAt is 0 while the timer is off. It runs until the link at height is delivered: the head when the timer started.
-	// Any delivery would not do, since a faulty sender can have old links delivered
-	// and keep a window of newer ones waiting.
+	// nextAt is 0 while the timer is off. It runs until each link that was locked by lockedBy, its start, is delivered or
+	// outranked. height is that of the last of those. Any delivery would not do, since a faulty sender can have old links
+	// delivered and keep a window of newer ones waiting. A backoff that outlasted them would delay their rivals for as long.
 	nextAt       time.Duration
 	height       uint64
+	lockedBy     evidence.Time
 	attemptCount int
 	// steadyAt replaces nextAt in a steady group. steadyAt <= nextAt.
 	steadyAt time.Duration
@@ -74,8 +76,9 @@ func (f *Finisher) Tick() {
 	for sender := range f.timers {
 		timer := &f.timers[sender]
 		isFinished := len(f.chains.GetCertified(sender)) == 0
+		timer.height = min(timer.height, f.chains.GetLockedHead(sender, timer.lockedBy).Height)
 		if deliveredHeight := f.chains.GetDeliveredHeight(sender); isFinished || timer.nextAt == 0 || deliveredHeight >= timer.height {
-			*timer = finishTimer{height: max(f.chains.GetHead(sender).Height, deliveredHeight+1), startedAt: now}
+			*timer = finishTimer{height: f.chains.GetHead(sender).Height, lockedBy: f.member.Now.Time.Latest, startedAt: now}
 		}
 		switch {
 		case isFinished:

@@ -136,3 +136,15 @@ func TestFinisherOfADistantGroupKeepsWithinTheLagUnlessItStalls(t *testing.T) {
 		roletest.RequireEqual(t, "attempt within a third of the lag", len(f.confirmed) > 0, isSteady)
 	}
 }
+
+func TestReplacedLockGetsAFullWaitAndNoBackoff(t *testing.T) {
+	f := newTestedFinisher(t, 4)
+	f.addCertifiedLink(roletest.Sender)
+	f.RunTicks(2*time.Minute, f.Tick)
+	f.addCertifiedLink(roletest.Sender)
+	f.lockedAt, f.confirmed = f.GetTime(), nil
+	f.RunTicks(4*f.Member.RelayTimeout, f.Tick)
+	roletest.RequireEqual(t, "attempt count while the relay has time", len(f.confirmed), 0)
+	f.RunTicks(13*f.Member.RelayTimeout, f.Tick)
+	roletest.RequireEqual(t, "attempt count", len(f.confirmed), 1)
+}

@@ -23,6 +23,8 @@ const (
 
 type senderLimits struct {
 	byteRate, openingRate, restampRate, rivalRate ratelimit.Bucket
+	// finisherRate replaces rivalRate for the locks of any sender that this member gets without a privilege.
+	finisherRate ratelimit.Bucket
 	// restampRate is charged for the links up to restampedHeight.
 	restampedHeight uint64
 	// Until claimedUntil, the group's relay is not privileged while claimedHeight, which the sender has proposed itself, is undelivered.
@@ -65,8 +67,8 @@ func (v *Voter) admitsRestamp(block *wire.Block, stream *stream, height uint64) 
 
 // CanPropose reports whether this member would echo its own fresh link of sender.
 func (v *Voter) CanPropose(sender int) bool {
-	member, stream := v.state.member, v.state.streams[sender]
-	return v.isPrivileged(member.Self, stream) && member.Now.Counter >= stream.nextEchoAt
+	stream := v.state.streams[sender]
+	return v.isPrivileged(v.state.member.Self, stream) && !v.isPaused(stream)
 }
 
 // AdmitsEntry reports whether entry, which continues its sender's chain, is within that sender's limits now.
@@ -108,12 +110,17 @@ func isAcceptedAfter(batch *evidence.Batch, latest evidence.Time) (isAfter bool)
 	return isAfter
 }
 
-// appendRivals follows the rejection of an echo of sender in block. It appends the locks that its privileged
-// relay may lack: those up to the first that conflicts with the item, and then up to the certificate of their round.
+// appendRivals follows the rejection of an echo of sender in block. It appends the locks that its relay may lack: those up to the
+// first that conflicts with the item, and then up to the certificate of their round. A relay without a privilege gets them only after
+// a conflict of certificates. Otherwise it is more likely ahead of this member.
 // rivals stays within wire.MaxSupplyBytes, unless it has only one chain.
 func (v *Voter) appendRivals(rivals []evidence.Delivery, block *wire.Block, sender int) []evidence.Delivery {
 	member, stream, rate := v.state.member, v.state.streams[sender], &v.limits[sender].rivalRate
-	if block.Header.Relay == member.Self || !v.isPrivileged(block.Header.Relay, stream) || rate.GetDebt(member.Now.Counter) > 0 {
+	isOwed := v.isPrivileged(block.Header.Relay, stream)
+	if !isOwed {
+		isOwed, rate = stream.contestedHeight > stream.delivered.Height, &v.limits[block.Header.Relay].finisherRate
+	}
+	if block.Header.Relay == member.Self || !isOwed || rate.GetDebt(member.Now.Counter) > 0 {
 		return rivals
 	}
 	index := findBlockingLock(stream, block)

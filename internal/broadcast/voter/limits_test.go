@@ -167,6 +167,13 @@ func TestEchoesPauseAfterTheSecondReplacementOfALock(t *testing.T) {
 	node.requireEcho(node.buildLink(rival), true)
 }
 
+func TestReplacementsOfItsChildrenDoNotPauseTheEchoOfALock(t *testing.T) {
+	node, root := startNode(t)
+	parent := node.lock(node.buildLink(root))
+	node.RunTicks(2*node.Member.GetFinishingTimeout(), func() { node.lock(node.buildLink(parent)) })
+	node.requireRepetition(roletest.Other, node.startRound(), parent, true)
+}
+
 func TestRejectionPushesTheBlockingLocksToAPrivilegedProposer(t *testing.T) {
 	requirePush := func(n *testedNode, expected ...*evidence.Link) {
 		n.T.Helper()
@@ -190,6 +197,22 @@ func TestRejectionPushesTheBlockingLocksToAPrivilegedProposer(t *testing.T) {
 			requirePush(n, locked)
 			n.requireRepetition(roletest.Relay, n.startRound(), rival, false)
 			requirePush(n, locked)
+		},
+		"and after a replacement to a finisher": func(n *testedNode, root *evidence.Link) {
+			outranked := n.lock(n.buildLink(root))
+			locked := n.lock(n.buildLink(root))
+			n.requireRepetition(roletest.Other, n.startRound(), outranked, false)
+			push := roletest.RequireSent[*wire.Supply](n.Fixture, 1)[0]
+			roletest.RequireEqual(n.T, "receiver", push.To, roletest.Other)
+			roletest.RequireLinks(n.T, "pushed locks", push.Message.Locks, locked)
+		},
+		"and after an outranked certificate to a finisher": func(n *testedNode, root *evidence.Link) {
+			outranked := n.buildLink(root)
+			stale := n.CertifyChain(outranked)
+			n.lockAt(n.startRound(), n.buildLink(root))
+			n.absorb(stale...)
+			n.requireRepetition(roletest.Other, n.startRound(), outranked, false)
+			roletest.RequireSent[*wire.Supply](n.Fixture, 1)
 		},
 		"and to no other": func(n *testedNode, root *evidence.Link) {
 			n.lock(n.buildLink(root))

@@ -29,6 +29,8 @@ type stream struct {
 	// replacedHeight is the greatest height at which a lock was replaced. nextEchoAt follows the last further replacement by one timeout.
 	replacedHeight uint64
 	nextEchoAt     time.Duration
+	// contestedHeight is the greatest height at which the member has met the certificates of conflicting links.
+	contestedHeight uint64
 }
 
 type lockState struct {
@@ -45,7 +47,7 @@ func (s *stream) recordReplacement(member *local.Member, height uint64) {
 	if s.replacedHeight > s.delivered.Height {
 		s.nextEchoAt = member.Now.Counter + member.GetStepTimeout()
 	}
-	s.replacedHeight = max(s.replacedHeight, height)
+	s.replacedHeight, s.contestedHeight = max(s.replacedHeight, height), max(s.contestedHeight, height)
 }
 
 // getHead returns the end of the chain with the first lockCount locks.
@@ -116,6 +118,7 @@ func (s *stream) raiseRound(lockCount int, certificate *evidence.Certificate, ro
 // recordRivalRound follows an outranked certificate, of round, that conflicts with the locks from index. A delivery of
 // theirs needs a higher round and so is later. Otherwise a sender that alternates the locks of others could block complete answers.
 func (s *stream) recordRivalRound(index int, round evidence.Time) {
+	s.contestedHeight = max(s.contestedHeight, s.locks[index].Ready.Height)
 	for ; index < len(s.lockStates); index++ {
 		s.lockStates[index].lockedBy = max(s.lockStates[index].lockedBy, round)
 	}

@@ -178,7 +178,7 @@ func (v *Voter) tryEchoProposed(pending *pendingVote, run []*evidence.Link) bool
 	}
 	links := v.listChain(stream, lockCount, run...)
 	isRestamp := len(run) == 1 && stream.echoes.hasRival(lockCount, link.Ready.Digest)
-	isEchoed := chain.FitsWindow(v.state.member.Roster, links) && v.canEcho(stream, links, block.Round) &&
+	isEchoed := chain.FitsWindow(v.state.member.Roster, links) && !v.isPaused(stream) && stream.echoes.getRivalRound(links) < block.Round &&
 		v.admitsEntry(stream, link.Subject, pending.vote.Interval) && (!isRestamp || v.admitsRestamp(block, stream, link.Ready.Height))
 	if isEchoed {
 		stream.echoes.recordEcho(links, block.Round)
@@ -187,6 +187,7 @@ func (v *Voter) tryEchoProposed(pending *pendingVote, run []*evidence.Link) bool
 }
 
 // tryEchoAgain echoes a locked link in a round after its own. Only a privileged proposer may ask for that while the lock is young.
+// No pause applies to an older lock, or the replacements of its descendants would keep it from its delivery.
 func (v *Voter) tryEchoAgain(block *wire.Block, repetition wire.Repetition) bool {
 	member, stream := v.state.member, v.state.streams[repetition.Sender]
 	index := stream.findLock(repetition.Ready)
@@ -196,18 +197,17 @@ func (v *Voter) tryEchoAgain(block *wire.Block, repetition wire.Repetition) bool
 	}
 	isYoung := member.Now.Counter < stream.lockStates[index].lockedAt+member.GetFinishingTimeout()
 	links := v.listChain(stream, index+1)
-	isEchoed := (isPrivileged || !isYoung) && block.Round > links[index].Ready.Time && v.canEcho(stream, links, block.Round)
+	isAdmitted := !isYoung || isPrivileged && !v.isPaused(stream)
+	isEchoed := isAdmitted && block.Round > links[index].Ready.Time && stream.echoes.getRivalRound(links) < block.Round
 	if isEchoed {
 		stream.echoes.recordEcho(links, block.Round)
 	}
 	return isEchoed
 }
 
-// canEcho also pauses after the replacement of a lock. Otherwise a proposer could alternate
+// isPaused holds after the replacement of a lock. Otherwise a proposer could alternate
 // two links for ever, and have the rival echoed before each confirmation of the other.
-func (v *Voter) canEcho(stream *stream, links []*evidence.Link, round evidence.Time) bool {
-	return v.state.member.Now.Counter >= stream.nextEchoAt && stream.echoes.getRivalRound(links) < round
-}
+func (v *Voter) isPaused(stream *stream) bool { return v.state.member.Now.Counter < stream.nextEchoAt }
 
 // acceptsConfirmation casts the ready vote: the link is locked at the round or later, the round has not expired, and no
 // conflicting link has had an echo since. A forgotten echo precedes every such round. A delivered link has no rival.

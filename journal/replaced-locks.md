@@ -1,0 +1,24 @@
+# A sender that replaces its locks without end
+
+**Problem.** A sender may stamp one entry any number of times while no voter has locked it, and keep the echo certificates hidden.
+If it then reveals one every 25 ms, the locks of the members that it picks are always young. Complete answers wait for each link that a member has held since the request,
+so one lock that is neither finished nor outranked ends `live`. `acceptance/faultymember --replace-locks` has two such attacks, which were found by reading.
+
+| Attack | Cause | Rule |
+| --- | --- | --- |
+| `root`: the relay keeps the first lock, and the others get the later ones | Only a push of another member's finisher could outrank it, and the backoff of those survived every replacement. The refusals grew with it, towards a minute. | A finisher's timer ends with the links that it began with. A voter that has met conflicting certificates answers a rejected finisher with its own, at a rate for each peer. |
+| `child`: all hold a parent, and one voter gets one child after another | That voter had echoed a rival of the parent, so the parent needed another echo. The pause after a replacement covered the whole stream. | The pause does not apply to a lock that is no longer young. |
+
+Refused requests for `/readyz`, of 402 at the three honest nodes of four in 35 s (`TestReplacedLocksLeaveNodesLive`, one run each):
+
+| | `root` | `child` |
+| --- | --- | --- |
+| Before | 19 | 106 |
+| With the first rule | 0 | 106 |
+| With both | 0 | 0 |
+
+The model of progress has one height, where a lock that is not young has always outlasted the pause. So it could not show the second attack, and its rules are unchanged.
+
+**Not built.** A reset of only the backoff would make all members push a window to all peers about once a second, for as long as the sender continues.
+
+**Not measured.** A voter answers one finisher with 125 kB/s, so chains of a megabyte can still cause seconds of refusals. So can many such senders, since a finisher serves one at a time.
