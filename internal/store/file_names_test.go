@@ -52,54 +52,64 @@ func (b archiveBackup) restoreStore(t *testing.T, fs vfs.FS) *Store {
 	return store
 }
 
-// swapLastLinks returns links in another delivery order, in which the last two adjacent links of different senders are swapped.
-func swapLastLinks(links []evidence.Delivery) []evidence.Delivery {
-	links = slices.Clone(links)
-	index := len(links) - 1
-	for links[index].Ready.Sender == links[index-1].Ready.Sender {
-		index--
-	}
-	links[index], links[index-1] = links[index-1], links[index]
-	return links
-}
-
+// The second order swaps two adjacent links of different senders, at each position. That can move the bounds of a file.
 func TestBackupOfNewFilesHasEachDeliveryOrder(t *testing.T) {
 	t.Parallel()
 	for _, isArchiveEmptied := range []bool{false, true} {
 		t.Run(fmt.Sprintf("emptied archive directory %t", isArchiveEmptied), func(t *testing.T) {
 			t.Parallel()
-			load, fs, backup := newWorkload(1), vfs.NewMem(), archiveBackup{}
-			load.commitWithoutSnapshots(t, openRetainingStore(t, vfs.NewMem(), testRetention), 8)
-			requireNoError(t, openRetainingStore(t, fs, testRetention).Close())
-			replaceDirectory := func(source, target string) {
-				requireNoError(t, fs.RemoveAll(target))
-				_, err := vfs.Clone(fs, fs, source, target)
-				requireNoError(t, err)
-			}
-			replaceDirectory(testDirectory, "/empty")
-			orders := [][]evidence.Delivery{load.model.deliveries, swapLastLinks(load.model.deliveries)}
-			for index, links := range orders {
-				replaceDirectory("/empty", testDirectory)
-				if isArchiveEmptied {
-					for _, path := range listPeriodFiles(fs) {
-						requireNoError(t, fs.Remove(path))
+			for seed := range uint64(3) {
+				load := newWorkload(1 + seed)
+				load.commitWithoutSnapshots(t, openRetainingStore(t, vfs.NewMem(), testRetention), 8)
+				for index := 1; index < len(load.model.deliveries); index++ {
+					if swapped := slices.Clone(load.model.deliveries); swapped[index].Ready.Sender != swapped[index-1].Ready.Sender {
+						swapped[index], swapped[index-1] = swapped[index-1], swapped[index]
+						load.requireBackupOfOrders(t, isArchiveEmptied, load.model.deliveries, swapped)
 					}
 				}
-				store := openRetainingStore(t, fs, testRetention)
-				requireNoError(t, store.Commit([]Write{{Deliveries: links}}))
-				load.archiveEverything(t, store)
-				requireNoError(t, store.Close())
-				replaceDirectory(testDirectory, fmt.Sprint("/order-", index))
-				backup.copyNewFiles(t, fs)
-			}
-			for index, links := range orders {
-				replaceDirectory(fmt.Sprint("/order-", index), testDirectory)
-				store := backup.restoreStore(t, fs)
-				requireIntact(t, store, model{deliveries: links})
-				requirePeriodFiles(t, fs, model{deliveries: links})
-				requireNoError(t, store.Close())
 			}
 		})
+	}
+}
+
+// requireBackupOfOrders archives each of orders in turn, and requires that one backup of all their files restores each.
+func (w *workload) requireBackupOfOrders(t *testing.T, isArchiveEmptied bool, orders ...[]evidence.Delivery) {
+	t.Helper()
+	fs, backup, bounds := vfs.NewMem(), archiveBackup{}, map[string]bool{}
+	requireNoError(t, openRetainingStore(t, fs, testRetention).Close())
+	replaceDirectory := func(source, target string) {
+		requireNoError(t, fs.RemoveAll(target))
+		_, err := vfs.Clone(fs, fs, source, target)
+		requireNoError(t, err)
+	}
+	replaceDirectory(testDirectory, "/empty")
+	for index, links := range orders {
+		replaceDirectory("/empty", testDirectory)
+		if isArchiveEmptied {
+			for _, path := range listPeriodFiles(fs) {
+				requireNoError(t, fs.Remove(path))
+			}
+		}
+		store := openRetainingStore(t, fs, testRetention)
+		requireNoError(t, store.Commit([]Write{{Deliveries: links}}))
+		w.archiveEverything(t, store)
+		var starts []uint64
+		for ordinal := range uint64(len(links)) {
+			starts = append(starts, findPeriodFile(t, store, ordinal).First)
+		}
+		bounds[fmt.Sprint(starts)] = true
+		requireNoError(t, store.Close())
+		replaceDirectory(testDirectory, fmt.Sprint("/order-", index))
+		backup.copyNewFiles(t, fs)
+	}
+	for index, links := range orders {
+		replaceDirectory(fmt.Sprint("/order-", index), testDirectory)
+		store := backup.restoreStore(t, fs)
+		// Intact files with other bounds can both stay, and then have some records twice.
+		if requireIntact(t, store, model{deliveries: links}); len(bounds) == 1 {
+			requirePeriodFiles(t, fs, model{deliveries: links})
+		}
+		requireNoError(t, store.Close())
 	}
 }
 

@@ -138,3 +138,14 @@ func TestReadyLocksOfTheFirstReleaseAreRecoveredInFullAndSurviveSnapshots(t *tes
 		})
 	}
 }
+
+func TestUnreadableOffloadFileOfTheFirstReleaseDoesNotPreventAStart(t *testing.T) {
+	t.Parallel()
+	requireThreePhases(t)
+	store := openTestStore(t, failReads(loadFirstReleaseDirectory(t), offloadPrefix, 0))
+	state, err := store.Recover()
+	requireNoError(t, err)
+	if count := store.GetStats().DamageCount; count == 0 || len(state.Links) != 2 {
+		t.Errorf("DamageCount is %d with %d locks, expected a report of the sector and 2 locks", count, len(state.Links))
+	}
+}

@@ -347,7 +347,7 @@ func TestBulkSendersTakeTurnsAndSmallEntriesGoFirst(t *testing.T) {
 
 func checkBulkTurns(t *testing.T, congestedUntil time.Duration, maxLead int) {
 	t.Helper()
-	const bulkSenderCount, batchCount = 3, 4
+	const bulkSenderCount, batchCount = 3, 7
 	r := startRelay(t, 5)
 	r.pacer.congestedUntil = congestedUntil
 	for sender := range bulkSenderCount {
