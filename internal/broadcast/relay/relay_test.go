@@ -1,6 +1,7 @@
 package relay
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -10,6 +11,7 @@ import (
 	"github.com/hillcrest-clearing/quorate/internal/broadcast/local"
 	"github.com/hillcrest-clearing/quorate/internal/broadcast/roletest"
 	"github.com/hillcrest-clearing/quorate/internal/broadcast/voter"
+	"github.com/hillcrest-clearing/quorate/internal/testkit/knownbug"
 	"github.com/hillcrest-clearing/quorate/internal/wire"
 )
 
@@ -340,12 +342,21 @@ func TestWindowUnderOneCertificateIsNotAttached(t *testing.T) {
 }
 
 func TestBulkSendersTakeTurnsAndSmallEntriesGoFirst(t *testing.T) {
-	checkBulkTurns(t, local.Never, 1)
-	// Where blocks overlap, a sender whose link is in flight misses a turn.
-	checkBulkTurns(t, 0, maxFullBlockCount)
+	roletest.RequireEqual(t, "lead of a bulk sender", measureBulkLead(t, local.Never), 1)
 }
 
-func checkBulkTurns(t *testing.T, congestedUntil time.Duration, maxLead int) {
+// A sender whose link is in flight misses its turn, so the others take several.
+func TestBulkSendersGetEqualSharesOfOverlappingBlocks(t *testing.T) {
+	var violation error
+	if lead := measureBulkLead(t, 0); lead > 1 {
+		violation = fmt.Errorf("a bulk sender leads by %d batches, expected at most 1", lead)
+	}
+	knownbug.ExpectFailure(t, "K141", violation)
+}
+
+// measureBulkLead returns the most batches by which one sender is ahead of another. It requires that the small batch
+// is in the first block, and that no sender takes more than one block between two batches of another.
+func measureBulkLead(t *testing.T, congestedUntil time.Duration) (maxLead int) {
 	t.Helper()
 	const bulkSenderCount, batchCount = 3, 7
 	r := startRelay(t, 5)
@@ -355,17 +366,29 @@ func checkBulkTurns(t *testing.T, congestedUntil time.Duration, maxLead int) {
 	}
 	small := r.buildBatches(bulkSenderCount+1, 1, 1)[0]
 	r.submit(small)
-	counts := make([]int, bulkSenderCount+1)
+	// passedCounts[waiting][other] is the number of blocks with a batch of other since the last with one of waiting.
+	counts, passedCounts := make([]int, bulkSenderCount+1), [bulkSenderCount][bulkSenderCount]int{}
 	for _, block := range r.drainBlocks() {
 		roletest.RequireBetween(t, "block size", len(wire.Append(nil, block)), 0, 1<<20)
+		previous := slices.Clone(counts)
 		for _, link := range block.Proposed {
 			counts[link.Ready.Sender-1]++
 		}
+		for waiting := range bulkSenderCount {
+			for other := range bulkSenderCount {
+				if passed := &passedCounts[waiting][other]; counts[waiting] > previous[waiting] || counts[waiting] == batchCount {
+					*passed = 0
+				} else if counts[other] > previous[other] {
+					*passed++
+					roletest.RequireEqual(t, "count of blocks of another sender during a wait", *passed, 1)
+				}
+			}
+		}
 		roletest.RequireEqual(t, "small batch count", counts[bulkSenderCount], 1)
-		roletest.RequireBetween(t, "lead of a bulk sender",
-			slices.Max(counts[:bulkSenderCount])-slices.Min(counts[:bulkSenderCount]), 0, maxLead)
+		maxLead = max(maxLead, slices.Max(counts[:bulkSenderCount])-slices.Min(counts[:bulkSenderCount]))
 	}
 	roletest.RequireElements(t, "batch counts", counts, batchCount, batchCount, batchCount, 1)
+	return maxLead
 }
 
 func TestOneSendersQueueAndShareOfABlockAreBounded(t *testing.T) {
