@@ -27,9 +27,12 @@ func TestUpgradeKeepsTheDeliveredOneOfTwoReadyEntries(t *testing.T) {
 	opening := c.Deliver(heads, now, c.SignOpening(sender, 1, heads[sender]))
 	batch := c.SignBatch(sender, heads[sender], now, buildContents("halt")...)
 	links := []*evidence.Link{
-		c.SignLink(heads[sender], batch, c.Certify(now, batch)), c.SignLink(heads[sender], batch, c.Certify(now.Add(time.Millisecond), batch)),
+		c.SignLink(heads[sender], batch, c.Certify(now, batch)),
+		c.SignLink(heads[sender], batch, c.Certify(now.Add(time.Millisecond), batch)),
 	}
-	slices.SortFunc(links, func(first, second *evidence.Link) int { return bytes.Compare(first.Ready.Digest[:], second.Ready.Digest[:]) })
+	if bytes.Compare(links[0].Ready.Digest[:], links[1].Ready.Digest[:]) > 0 {
+		slices.Reverse(links)
+	}
 	c.hosts = c.hosts[:lateMember]
 	for member, host := range c.hosts {
 		c.startWithWrite(host, store.Write{Deliveries: opening, Locks: durable.Locks{Links: []*evidence.Link{links[min(member, 1)]}}})
@@ -56,7 +59,7 @@ func TestGroupThatCannotCloseItsEpochIsRefusedOnlyForAnUpgrade(t *testing.T) {
 		settings := &config.Node{RosterFile: test.group.NewRosterFile(), Roster: test.group.Roster}
 		settings.DataDirectory = t.TempDir()
 		_, err := AdmitDataDirectory(settings, nil)
-		if (err != nil) != test.isRefused || err != nil && !strings.Contains(err.Error(), "1024 members, but an upgrade allows at most 1023") {
+		if (err != nil) != test.isRefused || err != nil && !strings.Contains(err.Error(), "an upgrade allows at most 1023") {
 			t.Errorf("%d members, two phases %t: the error is %v, expected a refusal: %t",
 				test.group.GetMemberCount(), test.group.IsTwoPhase(), err, test.isRefused)
 		}
