@@ -15,6 +15,8 @@ const (
 	// A block of 12 bulletins every 4 ms is the reference rate of 3,000 a second.
 	blockSize     = 12
 	blockInterval = 4 * time.Millisecond
+	// stampWidth is the default stamp_window. A stamp starts at its block's time.
+	stampWidth = 8 * time.Millisecond
 
 	minBulletinCount = 1000
 	maxBodySize      = 64 << 10

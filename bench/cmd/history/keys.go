@@ -64,13 +64,13 @@ func (m *measurement) measureLatest(ctx context.Context) error {
 			}
 			if kind.isEarlier {
 				endBlock = (round + 1) * m.data.blockCount / (shortReadCount + 1)
-				values.Set("as_of", getBlockTime(endBlock).Add(-1).String())
+				values.Set("as_of", getBlockTime(endBlock-1).Add(stampWidth).String())
 			}
 			m.nodes[0].evictPageCache()
 			start := time.Now()
 			pages, err := m.nodes[0].readPages(ctx, values)
 			if durations = append(durations, time.Since(start)); err == nil {
-				err = m.data.checkPages(pages, m.data.findLatest(key, endBlock-m.countPendingBlocks(kind.isEarlier)))
+				err = m.data.checkPages(pages, m.data.findLatest(key, endBlock))
 			}
 			if err != nil {
 				return fmt.Errorf("%s: %w", kind.name, err)
@@ -79,14 +79,6 @@ func (m *measurement) measureLatest(ctx context.Context) error {
 		m.results.addCell(kind.name+": HTTP", formatDurations(durations...))
 	}
 	return nil
-}
-
-// countPendingBlocks returns the number of blocks before an as_of whose stamps end after it.
-func (m *measurement) countPendingBlocks(hasAsOf bool) int {
-	if !hasAsOf {
-		return 0
-	}
-	return int(m.nodes[0].settings.Roster.Limits.StampWindow / blockInterval)
 }
 
 // readPages returns the bodies of all pages of a search.

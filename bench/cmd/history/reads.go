@@ -51,8 +51,8 @@ func (f filter) formatRequest() (query string, flags []string) {
 	addParameter("id", f.id)
 	addParameter("topic", f.topic)
 	addParameter("key", f.key)
-	if f.endBlock > 0 { // The stamps are much narrower than blockInterval.
-		addParameter("from_time", getBlockTime(f.firstBlock).String())
+	if f.endBlock > 0 {
+		addParameter("from_time", getBlockTime(f.firstBlock).Add(stampWidth).String())
 		addParameter("to_time", getBlockTime(f.endBlock-1).String())
 	}
 	return values.Encode(), flags
