@@ -172,6 +172,9 @@ func (i *inboxes) verifyAndStep(peer int, data []byte, work *admission.Work) (er
 		}
 	}
 	i.stepEngine(peer, len(data), startedAt, work)
+	if vote, isVote := work.Message.(*wire.Vote); isVote {
+		node.verifier.VerifyVoteEarly(vote)
+	}
 	return nil
 }
 

@@ -52,6 +52,9 @@ func (n *Node) sendMessage(to int, message wire.Message, buffer []byte) []byte {
 	if path == admission.Dropped {
 		return buffer
 	}
+	if block, isBlock := message.(*wire.Block); isBlock {
+		n.verifier.ExpectVotes(block.Digest)
+	}
 	if buffer = wire.Append(buffer, message); message.GetKind() == wire.KindAnswer {
 		buffer = n.closer.wrapAnswer(buffer)
 	}

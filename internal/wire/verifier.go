@@ -31,6 +31,7 @@ type Verifier struct {
 	// recentCertificates is replaced and never changed, oldest first. A block's further
 	// certificates repeat most of the votes of its first one.
 	recentCertificates []*evidence.Certificate
+	early              earlyVotes
 }
 
 // NewVerifier returns a Verifier with an empty cache.
@@ -140,8 +141,8 @@ func (j *Job) addCertificate(certificate *evidence.Certificate) {
 	recent := j.verifier.recentCertificates
 	j.verifier.mutex.Unlock()
 	var siblings []*evidence.Certificate
-	for _, other := range slices.Concat(recent, getNewest(j.certificates)) {
-		if other.BlockDigest == certificate.BlockDigest {
+	for _, other := range slices.Concat(recent, getNewest(j.certificates), []*evidence.Certificate{j.verifier.early.getVerified()}) {
+		if other != nil && other.BlockDigest == certificate.BlockDigest {
 			siblings = append(siblings, other)
 		}
 	}
