@@ -128,12 +128,11 @@ func alterLastDigit(text string) string {
 
 // listAlteredDocuments returns every single alteration of each kind of document, with its expected verdict.
 func listAlteredDocuments(h *history) (vectors []vector) {
-	documents := []any{h.buildProof(1, 2), h.buildBatchEquivocation()}
+	documents := []any{h.buildProof(0, 2), h.buildProof(0, 3), h.buildProof(0, 4), h.buildProof(1, 2), h.buildBatchEquivocation()}
 	if h.IsTwoPhase() {
 		documents = append(documents, decodeJSON(readVectorFile(twoPhaseVectorDirectory, "deadline.json")))
 	} else {
-		documents = append(documents, h.buildProof(0, 2), h.buildProof(0, 3), h.buildProof(0, 4),
-			newReleaseHistory().buildProof(3, 1), decodeJSON(readVectorFile(version1Directory, "proof-text.json")))
+		documents = append(documents, newReleaseHistory().buildProof(3, 1), decodeJSON(readVectorFile(version1Directory, "proof-text.json")))
 	}
 	for index, document := range documents {
 		for path, altered := range listAlterations(decodeJSON(encodeJSON(document))) {
