@@ -132,7 +132,8 @@ func listAlteredDocuments(h *history) (vectors []vector) {
 	if h.IsTwoPhase() {
 		documents = append(documents, decodeJSON(readVectorFile(twoPhaseVectorDirectory, "deadline.json")))
 	} else {
-		documents = append(documents, newReleaseHistory().buildProof(3, 1), decodeJSON(readVectorFile(version1Directory, "proof-text.json")))
+		documents = append(documents, newReleaseHistory().buildProof(3, 1),
+			decodeJSON(readVectorFile(version1Directory, "proof-text.json")))
 	}
 	for index, document := range documents {
 		for path, altered := range listAlterations(decodeJSON(encodeJSON(document))) {
