@@ -1,6 +1,7 @@
 package voter
 
 import (
+	"iter"
 	"slices"
 
 	"github.com/hillcrest-clearing/quorate/evidence"
@@ -60,7 +61,7 @@ func (l *Ledger) HandleBlock(block *wire.Block, isOfGroupRelay bool) (hasCertifi
 	l.blocks.removeSettled(l.state)
 	record := l.blocks.addBlock(block, isOfGroupRelay)
 	if len(record.certificates) > 0 {
-		l.replayBlocks()
+		l.replayAfterBlock(isOfGroupRelay)
 	}
 	return len(record.certificates) > 0
 }
@@ -69,14 +70,25 @@ func (l *Ledger) HandleBlock(block *wire.Block, isOfGroupRelay bool) (hasCertifi
 func (l *Ledger) HandleCertificate(certificate *evidence.Certificate, isOfGroupRelay bool) (isConfirmationDue bool) {
 	record, isNewest := l.blocks.addCertificate(certificate, isOfGroupRelay)
 	if isConfirmationDue = l.applyCertificate(record.proposed, certificate); isConfirmationDue && !isNewest {
-		l.replayBlocks()
+		l.replayAfterBlock(isOfGroupRelay)
 	}
 	return isConfirmationDue
 }
 
 // replayBlocks applies the recent certificates again, since the member may now have the ancestors that they lacked.
-func (l *Ledger) replayBlocks() {
-	for record := range l.blocks.iterateRecords {
+func (l *Ledger) replayBlocks() { l.replayRecords(l.blocks.iterateRecords) }
+
+// replayAfterBlock keeps the certificates of other members out of the group's cycle. One member can make them cost 14 ms.
+func (l *Ledger) replayAfterBlock(isOfGroupRelay bool) {
+	if isOfGroupRelay {
+		l.replayRecords(slices.Values(l.blocks.ofGroupRelays.records))
+	} else {
+		l.replayBlocks()
+	}
+}
+
+func (l *Ledger) replayRecords(records iter.Seq[*blockRecord]) {
+	for record := range records {
 		for _, certificate := range record.certificates {
 			l.applyCertificate(record.proposed, certificate)
 		}

@@ -21,6 +21,19 @@ func TestCertificateMayPrecedeItsBlock(t *testing.T) {
 	node.requireHeights(3, 2)
 }
 
+func TestBlockOfTheGroupsRelayReplaysNoCertificateOfAnotherMember(t *testing.T) {
+	node, root := startNode(t)
+	parent := node.buildLink(root)
+	late, other := node.buildBlock(roletest.Relay, parent), node.buildBlock(roletest.Other, node.buildLink(parent))
+	node.ledger.HandleBlock(other, false)
+	node.handleCertificate(node.certifyBlock(other))
+	node.handleCertificate(node.certifyBlock(late))
+	node.ledger.HandleBlock(late, true)
+	node.requireHeights(2, 1)
+	node.ledger.HandleBlock(other, false)
+	node.requireHeights(3, 1)
+}
+
 func TestCertificatesAboveAGapApplyOnceTheGapCloses(t *testing.T) {
 	node, root := startNode(t)
 	missed := node.buildLink(root)
