@@ -180,6 +180,7 @@ func (n *Node) openTimekeeper(settings *config.Node) (*timekeeper.Keeper, error)
 		MaxRoundAge:   settings.MaxRoundAge,
 		MaxDriftPPM:   settings.MaxDriftPPM,
 		Send:          n.send,
+		SendSerially:  n.sendSerially,
 		Broadcast:     n.tree.broadcastMessage,
 		WriteFailures: &n.service.writeFailures,
 		GetTimeFloor:  getTimeFloor,
@@ -255,3 +256,9 @@ func (n *Node) GetTimekeeper() *timekeeper.Keeper { return n.timekeeper }
 
 // GetPeers returns the state of the connections to each member.
 func (n *Node) GetPeers() []transport.PeerStatus { return n.network.GetPeers() }
+
+// sendSerially is send with the write on the caller's goroutine.
+func (n *Node) sendSerially(peer int, message []byte) (isSent bool) {
+	n.network.SendTogether(peer, func() { isSent = n.send(peer, message) })
+	return isSent
+}

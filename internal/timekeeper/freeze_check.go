@@ -138,6 +138,7 @@ func (k *Keeper) awaitConfirmation(check *freezeCheck) (Answer, error) {
 	if k.config.Roster.GetMemberCount() == 1 {
 		deadline += k.config.PollInterval
 	}
+	var wave queryWave
 	for now, queryAt := startedAt, startedAt; now < deadline; now = k.config.Counter.Read() {
 		bounds := k.computeConfirmedBounds(check)
 		answer, err := k.GetTime()
@@ -153,11 +154,13 @@ func (k *Keeper) awaitConfirmation(check *freezeCheck) (Answer, error) {
 			return answer, nil
 		}
 		if now >= queryAt {
-			if !k.sendTimeQueries(check.nonce, now) {
+			if !k.sendTimeQueries(check, &wave, now) {
+				continue
+			} else if wave.sentCount <= k.config.Roster.GetFaultBound() && k.config.Roster.GetMemberCount() > 1 {
 				break
 			}
 			// A message can be lost, and a peer without trusted time does not reply.
-			queryAt = now + max(k.config.MaxRoundAge/16, k.checker.queryBudget.GetDelay(now, queryBurst))
+			wave, queryAt = queryWave{}, now+max(k.config.MaxRoundAge/16, k.checker.queryBudget.GetDelay(now, queryBurst))
 		}
 		select {
 		case <-check.hasReplies:
@@ -167,18 +170,27 @@ func (k *Keeper) awaitConfirmation(check *freezeCheck) (Answer, error) {
 	return Answer{}, errUnconfirmed
 }
 
-// sendTimeQueries queries the next 2f+1 connected peers, of which f+1 are honest. It returns false if too few are connected.
-func (k *Keeper) sendTimeQueries(nonce uint64, now time.Duration) bool {
-	checker, memberCount, faultBound := &k.checker, k.config.Roster.GetMemberCount(), k.config.Roster.GetFaultBound()
-	query, sentCount := binary.BigEndian.AppendUint64([]byte{kindTimeQuery}, nonce), 0
-	for visitedCount := 0; visitedCount < memberCount && sentCount <= 2*faultBound; visitedCount++ {
-		checker.peerOffset = (checker.peerOffset + 1) % memberCount
-		if checker.peerOffset != 0 && k.config.Send((k.config.Self+checker.peerOffset)%memberCount, query) {
-			sentCount++
+// queryWave counts the progress of one attempt to query 2f+1 connected peers, of which f+1 are honest.
+type queryWave struct{ visitedCount, sentCount int }
+
+// sendTimeQueries continues wave with the next peers, and reports whether it has ended. It returns false as soon as new
+// replies may confirm the time. Where a round trip is shorter than f writes, that saves most of the last f queries.
+func (k *Keeper) sendTimeQueries(check *freezeCheck, wave *queryWave, now time.Duration) (hasEnded bool) {
+	checker, memberCount := &k.checker, k.config.Roster.GetMemberCount()
+	query := binary.BigEndian.AppendUint64([]byte{kindTimeQuery}, check.nonce)
+	for wave.visitedCount < memberCount && wave.sentCount <= 2*k.config.Roster.GetFaultBound() {
+		wave.visitedCount, checker.peerOffset = wave.visitedCount+1, (checker.peerOffset+1)%memberCount
+		if checker.peerOffset != 0 && k.config.SendSerially((k.config.Self+checker.peerOffset)%memberCount, query) {
+			wave.sentCount++
+			checker.queryBudget.Charge(now, max(queryCost, queryByteCost*time.Duration(k.byteTime.Load())))
+		}
+		select {
+		case <-check.hasReplies:
+			return false
+		default:
 		}
 	}
-	checker.queryBudget.Charge(now, time.Duration(sentCount)*max(queryCost, queryByteCost*time.Duration(k.byteTime.Load())))
-	return sentCount > faultBound || memberCount == 1
+	return true
 }
 
 // computeConfirmedBounds returns the (f+1)-th greatest Earliest and the (f+1)-th smallest Latest of the replies
@@ -204,7 +216,7 @@ func (k *Keeper) handleFreezeMessage(peer int, data []byte) error {
 	switch {
 	case data[0] == kindTimeQuery && len(data) == timeQuerySize:
 		if interval, hasTime := k.GetInterval(); hasTime {
-			k.config.Send(peer, encodeTimeReply(binary.BigEndian.Uint64(data[1:]), interval))
+			k.config.SendSerially(peer, encodeTimeReply(binary.BigEndian.Uint64(data[1:]), interval))
 		}
 	case data[0] == kindTimeReply && len(data) == timeReplySize:
 		reader := codec.NewReader(data[1:])

@@ -269,6 +269,22 @@ func TestFaultyPeersCauseNoRefusalAndLittleWidening(t *testing.T) {
 	}
 }
 
+func TestCheckSendsNoQueriesAfterItsConfirmation(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		member := startMachines(t, 13)[0]
+		config := &member.keeper.config
+		config.SendSerially = func(peer int, data []byte) bool {
+			defer time.Sleep(3 * messageDelay)
+			return config.Send(peer, data)
+		}
+		member.queryCount.Store(0)
+		member.expectTime(t)
+		if queryCount, expectedCount := member.queryCount.Load(), int64(config.Roster.GetFaultBound()+1); queryCount != expectedCount {
+			t.Errorf("the check sent %d queries whose round trip is shorter than a write, expected %d", queryCount, expectedCount)
+		}
+	})
+}
+
 func TestCheckRepeatsLostQueries(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		member := startMachines(t, 4)[0]

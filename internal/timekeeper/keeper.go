@@ -21,7 +21,7 @@ import (
 	"github.com/hillcrest-clearing/quorate/internal/wait"
 )
 
-// Config is the input of New. All fields but Broadcast, ReadHostClock and those of the stored state are required.
+// Config is the input of New. All fields but SendSerially, Broadcast, ReadHostClock and those of the stored state are required.
 type Config struct {
 	Roster                    *evidence.Roster
 	Self                      int
@@ -32,6 +32,8 @@ type Config struct {
 	MaxDriftPPM               float64
 	// Send, Broadcast and GetTimeFloor may be called with the keeper's mutex held, and must not block. Send is called concurrently.
 	Send func(peer int, message []byte) bool
+	// SendSerially is Send, but returns after the write where Send would leave that to another goroutine. The default is Send.
+	SendSerially func(peer int, message []byte) bool
 	// Broadcast sends a large message to all peers. If it is nil, the keeper calls Send for each.
 	Broadcast func(message []byte)
 	// GetTimeFloor returns the greatest Stamp.Earliest in the archive, or 0.
@@ -96,6 +98,9 @@ func (systemRandom) Uint64() uint64 {
 
 // New returns a keeper that has no time and reaches no peer. The caller has validated the settings in config.
 func New(config Config) *Keeper {
+	if config.SendSerially == nil {
+		config.SendSerially = config.Send
+	}
 	keeper := &Keeper{config: config, suspendCount: config.Counter.CountSuspends(), timer: time.NewTimer(0)}
 	keeper.timerDeadline = config.Counter.Read()
 	keeper.polls = pollSchedule{interval: config.PollInterval, nextAt: keeper.timerDeadline}

@@ -175,10 +175,11 @@ func (n *Network) IsReachable(peer int) bool {
 }
 
 // SendTogether calls send, and writes what is sent to peer meanwhile only afterwards, so that short messages share a packet.
+// The caller's goroutine writes that packet unless another is writing to peer, so the calls for several peers wake no thread.
 func (n *Network) SendTogether(peer int, send func()) {
 	for _, connection := range n.peers[peer].getConnections() {
 		if connection.queue.tryBecomeWriter() {
-			defer connection.startWriting()
+			defer connection.startWriting(true)
 		}
 	}
 	send()

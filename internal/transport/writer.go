@@ -30,23 +30,24 @@ func computeDirectWriteBurst() time.Duration {
 func (c *connection) sendMessage(message []byte) bool {
 	isQueued, isWriter := c.queue.pushMessage(message)
 	if isWriter {
-		c.startWriting()
+		c.startWriting(false)
 	}
 	return isQueued
 }
 
-// startWriting never blocks. The caller is the queue's writer.
-func (c *connection) startWriting() {
-	if c.queue.takeBatch(&c.batch) && !c.tryWriteBatch() {
+// startWriting never blocks. The caller is the queue's writer. isSerial exempts the write from directWriteInterval.
+func (c *connection) startWriting(isSerial bool) {
+	if c.queue.takeBatch(&c.batch) && !c.tryWriteBatch(isSerial) {
 		go c.runWriter()
 	}
 }
 
 // tryWriteBatch writes c.batch on the caller's goroutine, which saves the wake-up of a thread. It returns
 // false if work remains for runWriter: the batch is large, it closely follows another, the socket is full, or more was queued meanwhile.
-func (c *connection) tryWriteBatch() bool {
+func (c *connection) tryWriteBatch(isSerial bool) bool {
 	network := c.peer.network
-	if c.batch.getSizeBound() > maxFlushSize || !network.directWriteLimiter.TryCharge(directWriteInterval, network.directWriteBurst) {
+	if c.batch.getSizeBound() > maxFlushSize ||
+		!isSerial && !network.directWriteLimiter.TryCharge(directWriteInterval, network.directWriteBurst) {
 		return false
 	}
 	if err := c.encryptBatch(); err != nil {
