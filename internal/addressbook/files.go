@@ -121,7 +121,7 @@ func (b *Book) SyncFiles() error {
 func (b *Book) RunSyncs(ctx context.Context, recordResult func(error)) {
 	recordResult(b.SyncFiles())
 	for isRunning := true; isRunning; {
-		isRunning = wait.ForDuration(ctx, pollInterval)
+		isRunning = wait.ForPeriod(ctx, pollInterval)
 		recordResult(b.SyncFiles())
 	}
 }

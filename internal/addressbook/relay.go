@@ -24,7 +24,7 @@ type FetchFunc func(ctx context.Context, peer int, query []byte) []byte
 
 // RunQueries fetches the records of unreachable members until ctx ends.
 func (v *View) RunQueries(ctx context.Context, isReachable func(member int) bool, fetchAnswer FetchFunc) {
-	for wait.ForDuration(ctx, pollInterval) {
+	for wait.ForPeriod(ctx, pollInterval) {
 		v.queryRandomPeer(ctx, isReachable, fetchAnswer)
 	}
 }

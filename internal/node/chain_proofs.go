@@ -32,7 +32,7 @@ func newProofEpochs(parts []*history.Part, send SendFunc) map[*history.Part]*cha
 // runOlderHeadChecks pauses between its searches, so that a faulty peer's contradiction cannot stop the fetches.
 func (b *backfiller) runOlderHeadChecks(ctx context.Context) {
 	traced := newProofEpochs(b.node.history.ListParts(), b.sendProofQuery)
-	for wait.ForDuration(ctx, maintenanceInterval) {
+	for wait.ForPeriod(ctx, maintenanceInterval) {
 		b.mayPrecedeFork() // It records a live node.
 		for _, epoch := range b.node.conflicts.epochs {
 			traced[epoch.Part].RequiresTrace = true

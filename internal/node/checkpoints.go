@@ -130,8 +130,8 @@ func (d *checkpointDriver) runTicks(ctx context.Context) {
 	idleInterval := max(250*time.Millisecond, time.Duration(d.node.roster.GetMemberCount())*time.Millisecond)
 	idleTimer := time.AfterFunc(0, func() { wait.SendSignal(d.signal) })
 	defer idleTimer.Stop()
-	for wait.ForDuration(ctx, checkpointTickInterval) {
-		if _, ok := wait.ForValue(ctx, d.signal); !ok {
+	for endedAt := time.Now(); ; endedAt = time.Now() {
+		if _, ok := wait.ForValue(ctx, d.signal); !ok || !wait.ForDuration(ctx, checkpointTickInterval-time.Since(endedAt)) {
 			return
 		}
 		var unstored *evidence.Checkpoint
@@ -156,7 +156,7 @@ func (d *checkpointDriver) runTicks(ctx context.Context) {
 		if _, hasTime := d.node.timekeeper.GetInterval(); hasTime && !d.isLogChecked.Swap(true) && !d.node.removePostdatedCheckpoints() {
 			d.isLogChecked.Store(false)
 		}
-		idleTimer.Reset(idleInterval)
+		idleTimer.Reset(wait.ComputePeriodDelay(idleInterval))
 	}
 }
 

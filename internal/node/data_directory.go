@@ -60,7 +60,7 @@ func openSuperblock(fileSystem disk.FS, opened *history.History, isCopy bool) *s
 // runSuperblockRenewals keeps their syncs off the path of the votes. The last one follows the end of ctx.
 func runSuperblockRenewals(ctx context.Context, renewed *superblock.Superblock, logger *slog.Logger) {
 	for isRunning := true; isRunning; {
-		isRunning = wait.ForDuration(ctx, superblockRenewalInterval)
+		isRunning = wait.ForPeriod(ctx, superblockRenewalInterval)
 		if err := renewed.Renew(); err != nil {
 			logger.Debug("cannot renew the superblock of data_dir", "error", err) // The commits report a failed disk.
 		}

@@ -192,7 +192,7 @@ func (n *Node) runReleaseReviews(ctx context.Context) {
 			}
 		}
 		if delay = min(n.counter.Read()-startedAt, maintenanceInterval); !hasAdvanced {
-			delay = max(delay, idleInterval)
+			delay = max(delay, wait.ComputePeriodDelay(idleInterval))
 		}
 	}
 }

@@ -48,6 +48,10 @@ func (r *repairer) runRepairs(ctx context.Context) {
 	for timeout := repairInterval; ; {
 		askedAt := r.node.counter.Read()
 		isAsked := r.requestDamagedLinks()
+		delay := timeout
+		if !isAsked {
+			delay = wait.ComputePeriodDelay(timeout)
+		}
 		select {
 		case <-ctx.Done():
 			return
@@ -59,7 +63,7 @@ func (r *repairer) runRepairs(ctx context.Context) {
 				wait.ForDuration(ctx, repairInterval)
 			}
 			timeout = repairInterval
-		case <-time.After(timeout):
+		case <-time.After(delay):
 			if isAsked {
 				timeout = min(timeout+repairInterval, maxTimeout)
 			}

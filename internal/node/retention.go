@@ -28,7 +28,7 @@ func (n *Node) newDenialLog() *denialLog { return newDenialLog(n.roster, n.netwo
 // runMaintenance calls maintain with each part, once a second. It logs an error when it differs from the previous one.
 func (n *Node) runMaintenance(ctx context.Context, failure string, maintain func(*history.Part) error) {
 	parts := n.history.ListParts()[:n.roster.Epoch]
-	for lastMessages := make([]string, len(parts)); wait.ForDuration(ctx, maintenanceInterval); {
+	for lastMessages := make([]string, len(parts)); wait.ForPeriod(ctx, maintenanceInterval); {
 		for index, part := range parts {
 			if err := maintain(part); err == nil {
 				lastMessages[index] = ""
@@ -71,7 +71,7 @@ func (n *Node) runFileChecks(ctx context.Context) {
 func (n *Node) runScrubs(ctx context.Context) {
 	const stepTime = maintenanceInterval / 100
 	parts := n.history.ListParts()[:n.roster.Epoch]
-	for index := 0; wait.ForDuration(ctx, maintenanceInterval) && n.getBackgroundPacer().waitForTurn(ctx, 2*stepTime); index++ {
+	for index := 0; wait.ForPeriod(ctx, maintenanceInterval) && n.getBackgroundPacer().waitForTurn(ctx, 2*stepTime); index++ {
 		parts[index%len(parts)].Store.ScrubLinks(stepTime)
 	}
 }

@@ -107,7 +107,7 @@ func (n *Node) reportServiceState(ctx context.Context) {
 	maxRoundAge := n.settings.MaxRoundAge
 	filter := healthFilter{hasStarted: !n.roster.IsLargeGroup(), startDelay: rand.N(maxRoundAge), maxLapse: maxRoundAge}
 	n.historyWatch.recordSample(nil, false, n.counter.Read())
-	for wait.ForDuration(ctx, samplePeriod) {
+	for wait.ForPeriod(ctx, samplePeriod) {
 		health, storage, status := n.GetHealth(), n.getStorageState(), n.timekeeper.GetStatus()
 		isWaiting := storage.LacksHistory && health.HasQuorum && n.canRepairLinks()
 		n.historyWatch.recordSample(n.listDamage(), isWaiting, n.counter.Read())

@@ -21,6 +21,7 @@ import (
 
 	"github.com/hillcrest-clearing/quorate/evidence"
 	"github.com/hillcrest-clearing/quorate/internal/ratelimit"
+	"github.com/hillcrest-clearing/quorate/internal/wait"
 )
 
 // Config describes one member's endpoint.
@@ -144,21 +145,15 @@ func (n *Network) Run(ctx context.Context) error {
 	if !n.config.IsIdle {
 		n.tasks.Go(func() { n.startDialers(ctx) })
 	}
-	ticker := time.NewTicker(n.limits.tickInterval)
-	defer ticker.Stop()
-	for {
-		select {
-		case <-ticker.C:
-			n.suspicionTickCount = max(n.suspicionTickCount-1, 0)
-			for _, peer := range n.peers {
-				peer.checkLiveness()
-			}
-		case <-ctx.Done():
-			n.listener.Close()
-			n.tasks.Wait()
-			return nil
+	for wait.ForPeriod(ctx, n.limits.tickInterval) {
+		n.suspicionTickCount = max(n.suspicionTickCount-1, 0)
+		for _, peer := range n.peers {
+			peer.checkLiveness()
 		}
 	}
+	n.listener.Close()
+	n.tasks.Wait()
+	return nil
 }
 
 // GetListenAddress returns the bound address, with the actual port if ListenAddress has port 0.

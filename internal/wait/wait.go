@@ -12,6 +12,21 @@ func ForDuration(ctx context.Context, duration time.Duration) bool {
 	return ok
 }
 
+// periodOrigin differs between processes, so the nodes of one host wake at different times.
+var periodOrigin = time.Now()
+
+// ComputePeriodDelay returns the time in (0, period] until the next multiple of period in this process.
+// Periodic tasks whose periods divide each other then share a wake-up, which costs more than most of them.
+func ComputePeriodDelay(period time.Duration) time.Duration {
+	// The elapsed time is negative in a synctest bubble.
+	return period - (time.Since(periodOrigin)%period+period)%period
+}
+
+// ForPeriod is ForDuration for the result of ComputePeriodDelay.
+func ForPeriod(ctx context.Context, period time.Duration) bool {
+	return ForDuration(ctx, ComputePeriodDelay(period))
+}
+
 // ForCondition calls isDone every pollInterval until it returns true. It returns false if ctx ends first.
 func ForCondition(ctx context.Context, pollInterval time.Duration, isDone func() bool) bool {
 	for !isDone() {
