@@ -437,8 +437,21 @@ func TestWindowKeepsAnEqualShareOfWhatTheGroupDelivers(t *testing.T) {
 	roletest.RequireBetween(t, "target size in a busy group", s.GetWindow().TargetSize, 16<<10, 64<<10)
 }
 
-func TestSmallBatchesWaitForTheVote(t *testing.T) {
+func TestSmallBatchesLeaveAtOnceWhileCyclesAreShort(t *testing.T) {
 	s, _ := startSender(t)
+	s.Member.CycleTime = s.Member.Timing.TickInterval / 4
+	s.HandleBlock(roletest.Relay)
+	roletest.RequireEqual(t, "MinSize of the first batch", s.GetWindow().MinSize, 0)
+	s.propose(1)
+	roletest.RequireEqual(t, "MinSize right after a batch", s.GetWindow().MinSize, chain.BulkBatchSize)
+	roletest.RequireEqual(t, "IsVoteDue right after a batch", s.GetWindow().IsVoteDue, true)
+	s.Member.Now.Counter += s.Member.CycleTime / 2
+	roletest.RequireEqual(t, "MinSize half a cycle later", s.GetWindow().MinSize, 0)
+}
+
+func TestSmallBatchesWaitForTheVoteWhileCyclesAreLong(t *testing.T) {
+	s, _ := startSender(t)
+	s.Member.CycleTime = s.Member.Timing.TickInterval
 	s.HandleBlock(roletest.Relay)
 	s.HandleVote(roletest.Other)
 	roletest.RequireEqual(t, "MinSize before the vote", s.GetWindow().MinSize, chain.BulkBatchSize)

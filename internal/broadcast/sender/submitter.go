@@ -35,8 +35,7 @@ type submitter struct {
 	// nextLinksAt is when a relay's next request for links is answered.
 	nextLinksAt time.Duration
 	retryCount  uint64
-	// Until heldUntil, a small batch is signed only right before a vote for the relay, and shares its packet. Packets are
-	// the relay's scarcest resource, and under load one in each cycle reaches the same block as several.
+	// Until heldUntil, a small batch may wait for a vote for the relay, and share its packet. Packets are a busy relay's scarcest resource.
 	heldUntil time.Duration
 	// isVoteDue is true from a block of the relay until the vote on it.
 	isVoteDue bool
@@ -95,8 +94,14 @@ func (s *submitter) submitProposals(attachesLocks bool) {
 	}
 }
 
+// isHolding lets a small batch leave by itself a few times in a cycle while cycles are short, which shows that the relay and
+// the voters have processor time for more packets and signatures. A vote after the quorum would make it miss the next block.
 func (s *submitter) isHolding() bool {
-	return s.member.Now.Counter < s.heldUntil && !s.isRelayingItself
+	const maxBatchesPerCycle = 3
+	member, proposals := s.member, s.pipeline.proposals
+	hasSpareTime := !member.Roster.IsLargeGroup() && member.CycleTime-member.Distance < member.Timing.TickInterval/2
+	isSpaced := len(proposals) == 0 || member.Now.Counter-proposals[len(proposals)-1].proposedAt >= member.CycleTime/maxBatchesPerCycle
+	return member.Now.Counter < s.heldUntil && !s.isRelayingItself && (!hasSpareTime || !isSpaced)
 }
 
 // startHolding follows a block of the relay, whose certificate or next block is due within a few cycles.
