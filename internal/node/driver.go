@@ -61,7 +61,7 @@ type driver struct {
 	relays broadcast.Relays
 	// reachable and hasDuplicateKey are indexed by member, and outlive an engine.
 	reachable, hasDuplicateKey []bool
-	timer                      *time.Timer
+	timer                      *wait.PreciseTimer
 	// deadline is the counter value at which timer fires.
 	deadline time.Duration
 	// outbox keeps messages in the engine's order. isSending is true while a goroutine empties it.
@@ -80,7 +80,7 @@ func newDriver(node *Node, key evidence.PrivateKey) *driver {
 		unverified:      make(chan *evidence.Certificate, unverifiedCapacity),
 		reachable:       make([]bool, node.roster.GetMemberCount()),
 		hasDuplicateKey: make([]bool, node.roster.GetMemberCount()),
-		timer:           time.NewTimer(0),
+		timer:           wait.NewPreciseTimer(),
 	}
 	created.state.Store(&engineState{relay: node.self})
 	return created
