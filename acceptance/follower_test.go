@@ -224,3 +224,33 @@ func TestStandbyTakesOverWithTheMembersKey(t *testing.T) {
 		waitUntil(t, "the margin is whole", func() bool { return getFaultMargin(t, others[0]) == c.faultBound })
 	}
 }
+
+func TestNewFollowerPassesADeclaredLoss(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 4)
+	sender := c.nodes[3]
+	kept := loseEarliestLinks(t, c, sender)
+	declareLosses(t, c)
+	last := sender.publishBulletin(t, object{"body": "after the recovery"}, http.StatusCreated)
+	n := startFollower(t, c, "follower", c.nodes...)
+	n.waitForRecords(t, kept[len(kept)-1], last)
+	checkProblem(t, n.sendUntilAccepted(t, "/v1/bulletins/node-3/1", ""), http.StatusGone, "not_stored")
+}
+
+// The history exceeds the queue that orders it, and begins with a busy sender.
+func TestFollowerFetchesALongHistoryInOrder(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 4)
+	var expected []reference
+	for _, step := range []struct{ sender, count int }{{0, 70}, {1, 1}, {0, 10}, {2, 20}, {1, 1}} {
+		time.Sleep(100 * time.Millisecond) // The order holds for intervals that do not overlap.
+		for range step.count {
+			published := c.nodes[step.sender].publishBulletin(t, object{"body": strings.Repeat("x", 250<<10)}, http.StatusCreated)
+			expected = append(expected, published.reference)
+		}
+	}
+	records, _ := startFollower(t, c, "follower", c.nodes...).openStream(t, "from=start").readRecords(t, len(expected))
+	for index, streamed := range records {
+		checkEqual(t, fmt.Sprint("record ", index), streamed.reference, expected[index])
+	}
+}

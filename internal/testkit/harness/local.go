@@ -54,6 +54,7 @@ func RunLocal(ctx context.Context, plan *scenario.Scenario, options Options, bas
 
 // RemoveData removes the data directories of a cluster, and keeps its logs.
 func RemoveData(directory string, nodeCount int) (err error) {
+	err = os.RemoveAll(filepath.Join(directory, followerDirectoryName))
 	for index := range nodeCount {
 		for _, name := range []string{dataDirectoryName, backupDirectoryName, twinDirectoryName, retiredDirectoryName} {
 			err = errors.Join(err, os.RemoveAll(filepath.Join(localcluster.GetNodeDirectory(directory, index), name)))

@@ -70,6 +70,8 @@ type runner struct {
 	session *observer.Session
 	// members is indexed by member, and is nil for the members on other machines.
 	members []*member
+	// follower is nil unless the scenario has one.
+	follower *follower
 
 	rosters  rosterChanges
 	restores groupRestores
@@ -193,6 +195,12 @@ func (r *runner) runMembers(ctx context.Context, isLocal []bool, previous *histo
 		}
 	}
 	r.recorder.Record(func(h *history.History) { h.Setup = r.setup })
+	if r.plan.Follower && r.plan.ExtendedProbes && r.remoteClock == nil {
+		if r.follower, err = r.startFollower(); err != nil {
+			return err
+		}
+		defer r.follower.shutDown()
+	}
 	if err := errors.Join(r.runLoad(ctx, schedule, events), r.tryEachMember((*member).checkBehavior)); err != nil {
 		return err
 	}
@@ -225,6 +233,9 @@ func (r *runner) runLoad(ctx context.Context, schedule []load.Request, events []
 	group, ctx := errgroup.WithContext(ctx)
 	stopClients := startTask(ctx, func(ctx context.Context) { r.forEachMember(func(m *member) { m.runClients(ctx) }) })
 	defer stopClients()
+	if r.follower != nil {
+		defer startTask(ctx, func(ctx context.Context) { r.follower.runFaults(ctx, r.plan.Seed) })()
+	}
 	startCPUTime, _, _ := process.ReadUsage(os.Getpid()) // without /proc, the report shows no usage
 	group.Go(func() error {
 		generator := load.Generator{Clock: r.clock, Schedule: schedule, Senders: r.senders, Target: r}
@@ -266,6 +277,9 @@ func (r *runner) finishRun(ctx context.Context) error {
 	r.runFinalStep(ctx, "stream every confirmed record", func(ctx context.Context, m *member) bool {
 		return m.hasFailedToPublish || m.finishStreaming(ctx)
 	})
+	if r.follower != nil {
+		r.follower.requireCompleteAnswers(ctx, r.plan.Timeout.Duration)
+	}
 	r.readHiddenProofs(ctx)
 	r.checkAdoptedRosters(ctx)
 	if r.remoteClock != nil {

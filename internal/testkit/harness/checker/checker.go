@@ -160,7 +160,11 @@ func (c *checker) failf(rule Rule, member int, at time.Duration, format string, 
 
 // FormatLocation names a member and an instant, in scenario time.
 func FormatLocation(setup history.Setup, member int, at time.Duration) string {
-	return fmt.Sprintf("%s at %.3fs", localcluster.FormatMemberName(member), (at - setup.LoadStart).Seconds())
+	name := "the follower"
+	if member != history.FollowerMember {
+		name = localcluster.FormatMemberName(member)
+	}
+	return fmt.Sprintf("%s at %.3fs", name, (at - setup.LoadStart).Seconds())
 }
 
 func formatRecordName(sender int, sequence uint64) string {

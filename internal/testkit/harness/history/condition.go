@@ -75,6 +75,9 @@ func MergeSpans(spans []timeline.Span) (merged Spans) {
 // Overlaps reports whether any span overlaps other.
 func (s Spans) Overlaps(other timeline.Span) bool { return slices.ContainsFunc(s, other.Overlaps) }
 
+// FollowerMember is the Member of the observations at a follower. It has no condition, so no fault excuses its answers.
+const FollowerMember = -2
+
 // Conditions holds, by member and condition, when the condition was active.
 type Conditions [][ConditionCount]Spans
 
@@ -95,7 +98,9 @@ func (h *History) ComputeConditions() Conditions {
 
 // HasAny reports whether member had one of the conditions at any instant of span.
 func (c Conditions) HasAny(member int, span timeline.Span, conditions ...Condition) bool {
-	return slices.ContainsFunc(conditions, func(condition Condition) bool { return c[member][condition].Overlaps(span) })
+	return member != FollowerMember && slices.ContainsFunc(conditions, func(condition Condition) bool {
+		return c[member][condition].Overlaps(span)
+	})
 }
 
 // IsHonest reports whether member was never Byzantine.
@@ -103,7 +108,7 @@ func (c Conditions) IsHonest(member int) bool { return len(c[member][Byzantine])
 
 // IsHonestAt reports whether member was not Byzantine at instant.
 func (c Conditions) IsHonestAt(member int, instant time.Duration) bool {
-	return !c[member][Byzantine].Overlaps(timeline.Span{Start: instant, End: instant})
+	return !c.HasAny(member, timeline.Span{Start: instant, End: instant}, Byzantine)
 }
 
 // ComputeOutages returns when more than faultBound members were faulty, so that the group may refuse.

@@ -40,6 +40,8 @@ type Scenario struct {
 	Settings map[string]any `toml:"settings,omitempty"`
 	// Draw names the settings, operations and faults from which package draw derives Events.
 	Draw []string `toml:"draw,omitempty"`
+	// Follower adds a follower of all members to a run on one machine. It needs ExtendedProbes.
+	Follower bool `toml:"follower,omitempty"`
 	// ExtendedProbes adds deadlines, outcomes, 404s, searches, exports and streams from earlier positions to the probes.
 	ExtendedProbes bool `toml:"extended_probes,omitempty"`
 	// Proxies passes the peer traffic through proxies although no event needs them.
