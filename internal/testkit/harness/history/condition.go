@@ -98,9 +98,15 @@ func (h *History) ComputeConditions() Conditions {
 
 // HasAny reports whether member had one of the conditions at any instant of span.
 func (c Conditions) HasAny(member int, span timeline.Span, conditions ...Condition) bool {
-	return member != FollowerMember && slices.ContainsFunc(conditions, func(condition Condition) bool {
-		return c[member][condition].Overlaps(span)
-	})
+	return slices.ContainsFunc(conditions, func(condition Condition) bool { return c.GetSpans(member, condition).Overlaps(span) })
+}
+
+// GetSpans returns when member, which may be FollowerMember, had condition.
+func (c Conditions) GetSpans(member int, condition Condition) Spans {
+	if member == FollowerMember {
+		return nil
+	}
+	return c[member][condition]
 }
 
 // IsHonest reports whether member was never Byzantine.

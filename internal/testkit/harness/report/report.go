@@ -160,6 +160,9 @@ func (b *builder) countExtendedProbes() {
 		if listing.IsSuccess() {
 			counts[string(listing.Kind)]++
 		}
+		if listing.IsSuccess() && listing.Member == history.FollowerMember {
+			counts["follower"]++
+		}
 	}
 	for _, read := range b.run.Reads {
 		if read.StatusCode/100 == 4 {
