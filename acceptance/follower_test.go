@@ -196,32 +196,35 @@ func TestFollowersKeepThePromisesUnderFaults(t *testing.T) {
 func TestStandbyTakesOverWithTheMembersKey(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 4)
-	primary, others := c.nodes[0], c.nodes[1:]
+	primary, others, name := c.nodes[0], c.nodes[1:], c.nodes[0].name
 	standby := newFollower(t, c, "standby", others...)
-	standby.flags = []string{"--standby-for", primary.name}
-	startNodes(t, standby)
+	requireNoError(t, os.WriteFile(standby.getPath("node.key"), readFile(t, primary.getPath("node.key")), 0o600))
+	apiSetting, _, _ := strings.Cut(string(readFile(t, standby.getPath("config.toml"))), "\n")
+	requireNoError(t, os.WriteFile(standby.getPath("config.toml"), []byte(apiSetting), 0o600))
+	runCommand(t, 0, "roster", "set-address", standby.getPath("roster.json"), name, formatAddress(findBasePort(t, 1)))
+	memberFlags := []string{"--time-source", "ntp://" + primary.source.connection.LocalAddr().String()}
+	standbyFlags := []string{"--standby-for", name}
+	for _, n := range others {
+		standbyFlags = append(standbyFlags, "--follow", n.url+"="+n.getPath("api-token"))
+	}
 	content := object{"id": "before", "body": "at the primary"}
 	records := []record{primary.publishBulletin(t, content, http.StatusCreated)}
-	standby.waitForRecords(t, records...)
-	waitUntil(t, "the standby leaves the margin whole", func() bool { return getFaultMargin(t, others[0]) == c.faultBound })
-
-	// The peers of this cluster dial one address, so the two hosts exchange their data directories instead.
 	for round := range 2 {
-		killNodes(primary, standby)
-		for _, move := range [][2]string{
-			{primary.getPath("data"), primary.getPath("old")}, {standby.getPath("data"), primary.getPath("data")},
-			{primary.getPath("old"), standby.getPath("data")},
-		} {
-			requireNoError(t, os.Rename(move[0], move[1]))
-		}
+		standby.flags = standbyFlags
+		startNodes(t, standby)
+		standby.waitForRecords(t, records...)
+		waitUntil(t, "the margin is whole beside the standby", func() bool { return getFaultMargin(t, others[0]) == c.faultBound })
+
+		killNodes(primary)
+		terminateNode(t, standby)
+		primary, standby = standby, primary
+		primary.flags = memberFlags
 		startedAt := time.Now()
-		startNodes(t, primary, standby)
+		startNodes(t, primary)
 		records = append(records, primary.publishBulletin(t, object{"id": fmt.Sprint(round), "body": "after"}, http.StatusCreated))
 		t.Logf("the first publish has succeeded %v after the start", time.Since(startedAt))
 		checkEqual(t, "sequence", records[round+1].Sequence, round+2)
 		checkEqual(t, "repeated id", primary.publishBulletin(t, content, http.StatusOK), records[0])
-		standby.waitForRecords(t, records...)
-		waitUntil(t, "the margin is whole", func() bool { return getFaultMargin(t, others[0]) == c.faultBound })
 	}
 }
 
