@@ -63,6 +63,9 @@ func (s *Server) handleGetLinks(response http.ResponseWriter, request *http.Requ
 	}
 	ctx, task := request.Context(), timeslice.GetTask(request.Context())
 	response.Header().Set("X-Accel-Buffering", "no")
+	if !isStream {
+		task.SetBacklog(1) // A catch-up waits for the live streams.
+	}
 	for hasBegun := false; task.AcquireSlice(ctx) == nil; hasBegun = true {
 		changed := part.Store.GetChangeSignal()
 		links, err := part.Store.ReadDeliveries(heights, wire.MaxSupplyBytes)

@@ -144,14 +144,11 @@ func (f *Follower) adoptEpochs(offered *evidence.RosterFile) error {
 	}
 	defer f.enterEpoch()
 	f.logger.Info("the group has adopted a roster", "epoch", merged.Roster.Epoch, "roster", merged.Roster.GetDigest())
-	if err := f.history.AddEpochs(merged); err != nil {
-		return err
-	}
-	reconfig.Unretained{DataDirectory: f.settings.DataDirectory}.ExportTails(f.history.ListParts(), f.logger)
-	return nil
+	return f.history.AddEpochs(merged)
 }
 
 func (f *Follower) enterEpoch() {
+	reconfig.Unretained{DataDirectory: f.settings.DataDirectory}.ExportTails(f.history.ListParts(), f.logger)
 	clear(f.recovered)
 	f.held = linkorder.NewQueue(f.GetRoster().GetMemberCount())
 	f.checkpoints.Store(&checkpointstore.Store{

@@ -19,8 +19,9 @@ import (
 func (f *Follower) copyHistory(current *session) (err error) {
 	defer func() {
 		if errors.Is(err, errStorage) {
-			f.hasStorageFailed.Store(true)
-			clear(f.recovered)
+			if clear(f.recovered); !f.hasStorageFailed.Swap(true) {
+				f.logger.Error("the follower stores nothing until its disk recovers", "error", err)
+			}
 		}
 	}()
 	for err == nil {

@@ -56,6 +56,9 @@ func (f *Follower) runSessions(ctx context.Context) {
 			if ctx.Err() != nil || f.rival != nil {
 				return
 			}
+			if errors.Is(err, errStorage) {
+				continue // copyHistory has logged it.
+			}
 			if previous := each.lastError.Swap(new(err.Error())); previous == nil || *previous != err.Error() {
 				f.logger.Warn("the follower tries the next upstream", "failed", each.URL, "error", err)
 			}

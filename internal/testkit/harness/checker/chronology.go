@@ -66,7 +66,7 @@ func (c *checker) checkInversions(
 		}
 		publishedAfter := record.decoded.Interval.Earliest
 		storedAfter := publishedAfter
-		for _, wipe := range c.conditions[member][history.Wiped] {
+		for _, wipe := range c.conditions.GetSpans(member, history.Wiped) {
 			if wipe.Contains(timeline.Span{Start: start, End: delivery.At}) {
 				storedAfter = max(storedAfter, c.computeTrueTime(wipe.Start).Earliest)
 			}

@@ -40,7 +40,9 @@ func (c *checker) isListingExcused(listing *history.Listing) bool {
 
 func (c *checker) checkListing(listing *history.Listing) {
 	member, at := listing.Member, listing.Span.End
-	if listing.Kind != history.Replay && !listing.AllowsStale && listing.CompleteThrough == nil && c.getGeneration() == 0 {
+	// Nobody signs a follower's export, so it states no time.
+	hasStatement := listing.Kind != history.Replay && (listing.Kind != history.Export || member != history.FollowerMember)
+	if hasStatement && !listing.AllowsStale && listing.CompleteThrough == nil && c.getGeneration() == 0 {
 		c.failf(Completeness, member, at, "%s has no complete_through", listing.Path)
 	}
 	if listing.Kind == history.TimeOrder {
