@@ -15,12 +15,12 @@ is easy to verify. What is hard is "none", "all" and "live", since an upstream c
 | **A nonce, and the witness covers all its locks at the first sight of it** | Chosen. It is the checkpoint's collection and witness with one more field, in O(n) messages. |
 
 Each node hashes the waiting nonces into one, so any tree of followers costs a member one collection at a time. A 404 two followers
-away from an idle group of four took 9 ms, most of it the tick of the checkpoint driver.
+away from an idle group of four took 9 ms.
 
 ## Order
 
-The first design stored whatever verified. An upstream could then withhold a halt and pass a later bulletin of another sender, however late.
-Now a link of the open epoch is stored only while an attestation is fresh: at once if one is covered, and otherwise through `linkorder`,
+If a follower stored whatever verifies, an upstream could withhold a halt and pass a later bulletin of another sender, however late.
+So a link of the open epoch is stored only while an attestation is fresh: at once if one is covered, and otherwise through `linkorder`,
 awaiting every sender that it names. That also keeps out the links of an open three-phase epoch, which has no attestations.
 The price is that a follower fetches nothing of the open epoch while the group has no quorum.
 

@@ -43,11 +43,11 @@ func (r *runner) startFollower() (*follower, error) {
 	for _, m := range r.members {
 		arguments = append(arguments, "--follow", "http://"+m.observer.GetAddress()+"="+m.getPath(keyfile.TokenName))
 	}
-	started := &follower{
-		observer: r.session.NewObserver(history.FollowerMember, formatLoopbackAddress(port), first.token),
-		command: process.Command{Arguments: arguments, LogPath: logPath, NodeCount: r.plan.Nodes, HandleCrash: func(state *os.ProcessState) {
+	started := &follower{observer: r.session.NewObserver(history.FollowerMember, formatLoopbackAddress(port), first.token)}
+	started.command = process.Command{
+		Arguments: arguments, LogPath: logPath, NodeCount: r.plan.Nodes, HandleCrash: func(state *os.ProcessState) {
 			r.session.RecordAnomaly(history.FollowerMember, "the process ended by itself with %q: see %s", state, logPath)
-		}},
+		},
 	}
 	started.process, err = process.Start(started.command)
 	return started, err
