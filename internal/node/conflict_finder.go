@@ -63,7 +63,7 @@ func newConflictFinder(node *Node) *conflictFinder {
 func (n *Node) visitPeersInTurn(ctx context.Context, visit func(peer int)) {
 	const minPeriod, periodPerMember = 100 * time.Millisecond, 4 * time.Millisecond
 	rotation := rand.Perm(n.roster.GetMemberCount())
-	for index := 0; wait.ForDuration(ctx, max(minPeriod, time.Duration(len(rotation))*periodPerMember)); index++ {
+	for index := 0; wait.ForPeriod(ctx, max(minPeriod, time.Duration(len(rotation))*periodPerMember)); index++ {
 		if peer := rotation[index%len(rotation)]; n.network.IsReachable(peer) {
 			visit(peer)
 		}
