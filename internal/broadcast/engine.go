@@ -68,15 +68,16 @@ type Output struct {
 // Engine is one member's part of the protocol, from one start to the next.
 type Engine struct {
 	View
-	nextTickAt time.Duration
-	tickCount  int
+	nextTickAt, nextRepeatAt time.Duration
 	// writtenAt is when the write in progress started. verifyTime is a recent mean.
 	writtenAt, verifyTime time.Duration
 }
 
 // NewEngine starts a member from the heads and locks on its disk, which may be old or empty.
 func NewEngine(config Config, heads []evidence.Head, locks durable.Locks, now Now) *Engine {
-	return &Engine{View: View{roles: newRoles(config, heads, locks, now)}, nextTickAt: now.Counter}
+	roles := newRoles(config, heads, locks, now)
+	repeatAt := now.Counter + repeatTickCount*roles.member.Timing.TickInterval
+	return &Engine{View: View{roles: roles}, nextTickAt: now.Counter, nextRepeatAt: repeatAt}
 }
 
 // applyInput runs input at now. If the process ran late, the relay is not blamed for that time.
@@ -88,6 +89,7 @@ func (e *Engine) applyInput(now Now, input func()) {
 	e.roles.sequencer.StartInput()
 	input()
 	e.roles.finishInput()
+	e.updateTickTime()
 }
 
 // Step handles a verified message from another member.
@@ -129,12 +131,13 @@ func (e *Engine) Tick(now Now) {
 			return
 		}
 		member := e.roles.member
-		e.nextTickAt = now.Counter + member.Timing.TickInterval
+		e.nextTickAt = now.Counter + member.Timing.IdleTickInterval
 		e.roles.election.RecordLocalTime(member.SyncTime + 2*e.verifyTime)
 		e.roles.tick()
-		if e.tickCount++; e.tickCount%repeatTickCount != 0 {
+		if now.Counter < e.nextRepeatAt {
 			return
 		}
+		e.nextRepeatAt = now.Counter + repeatTickCount*member.Timing.TickInterval
 		if peer, found := member.PickPeer(func(int) bool { return true }); found {
 			e.roles.repeatState(peer)
 		}
@@ -157,7 +160,10 @@ func (e *Engine) Propose(
 }
 
 // DemandCompleteness makes the member ask all peers until GetCompleteThrough has reached through.
-func (e *Engine) DemandCompleteness(through evidence.Time) { e.roles.poll.DemandCompleteness(through) }
+func (e *Engine) DemandCompleteness(through evidence.Time) {
+	e.roles.poll.DemandCompleteness(through)
+	e.updateTickTime()
+}
 
 // HandleVerdict completes the verification of a certificate from Output.Unverified.
 // invalidVoters are the voters whose signatures in it are invalid.
