@@ -68,16 +68,15 @@ type Output struct {
 // Engine is one member's part of the protocol, from one start to the next.
 type Engine struct {
 	View
-	nextTickAt, nextRepeatAt time.Duration
+	nextTickAt time.Duration
+	tickCount  int
 	// writtenAt is when the write in progress started. verifyTime is a recent mean.
 	writtenAt, verifyTime time.Duration
 }
 
 // NewEngine starts a member from the heads and locks on its disk, which may be old or empty.
 func NewEngine(config Config, heads []evidence.Head, locks durable.Locks, now Now) *Engine {
-	roles := newRoles(config, heads, locks, now)
-	repeatAt := now.Counter + repeatTickCount*roles.member.Timing.TickInterval
-	return &Engine{View: View{roles: roles}, nextTickAt: now.Counter, nextRepeatAt: repeatAt}
+	return &Engine{View: View{roles: newRoles(config, heads, locks, now)}, nextTickAt: now.Counter}
 }
 
 // applyInput runs input at now. If the process ran late, the relay is not blamed for that time.
@@ -89,7 +88,6 @@ func (e *Engine) applyInput(now Now, input func()) {
 	e.roles.sequencer.StartInput()
 	input()
 	e.roles.finishInput()
-	e.updateTickTime()
 }
 
 // Step handles a verified message from another member.
@@ -131,13 +129,12 @@ func (e *Engine) Tick(now Now) {
 			return
 		}
 		member := e.roles.member
-		e.nextTickAt = now.Counter + member.Timing.IdleTickInterval
+		e.nextTickAt = now.Counter + member.Timing.TickInterval
 		e.roles.election.RecordLocalTime(member.SyncTime + 2*e.verifyTime)
 		e.roles.tick()
-		if now.Counter < e.nextRepeatAt {
+		if e.tickCount++; e.tickCount%repeatTickCount != 0 {
 			return
 		}
-		e.nextRepeatAt = now.Counter + repeatTickCount*member.Timing.TickInterval
 		if peer, found := member.PickPeer(func(int) bool { return true }); found {
 			e.roles.repeatState(peer)
 		}
@@ -160,10 +157,7 @@ func (e *Engine) Propose(
 }
 
 // DemandCompleteness makes the member ask all peers until GetCompleteThrough has reached through.
-func (e *Engine) DemandCompleteness(through evidence.Time) {
-	e.roles.poll.DemandCompleteness(through)
-	e.updateTickTime()
-}
+func (e *Engine) DemandCompleteness(through evidence.Time) { e.roles.poll.DemandCompleteness(through) }
 
 // HandleVerdict completes the verification of a certificate from Output.Unverified.
 // invalidVoters are the voters whose signatures in it are invalid.

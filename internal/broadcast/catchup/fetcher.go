@@ -105,16 +105,6 @@ func (f *Fetcher) IsFetchingInBulk() bool { return f.member.Now.Counter < f.bulk
 // IsBehindHonestPeer reports whether more than f peers claim links that this member lacks.
 func (f *Fetcher) IsBehindHonestPeer() bool { return f.claimantCount > f.member.Roster.GetFaultBound() }
 
-// IsIdle reports whether no peer has a claim.
-func (f *Fetcher) IsIdle() bool {
-	for peer := range f.sources {
-		if f.sources[peer].claim.Heights != nil {
-			return false
-		}
-	}
-	return true
-}
-
 // RecordClaim keeps claim unless peer has an earlier one that this member has not reached. A claim of locked heights
 // replaces one of delivered heights, because a rejoin needs the former, and the latter may need the rejoin.
 // A fetchable claim has priority over one that is not: a sender can stay skipped until a link of the former has arrived.

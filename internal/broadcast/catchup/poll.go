@@ -97,11 +97,6 @@ func (p *Poll) DemandCompleteness(through evidence.Time) {
 	p.demandedThrough = max(p.demandedThrough, through)
 }
 
-// IsIdle reports whether no demand is open, and the member stays current for over half of the maximal lag.
-func (p *Poll) IsIdle() bool {
-	return p.completeThrough >= p.demandedThrough && p.member.Now.Counter+ComputeMaxLag(p.member.Roster)/2 < p.currentUntil
-}
-
 // computeNonce differs for each request to one peer, so that a delayed reply cannot count for a later request.
 func (p *Poll) computeNonce(poll *peerPoll) uint64 {
 	return p.member.ProcessID + uint64(poll.latest.expiresAt)

@@ -66,9 +66,6 @@ func NewSupplier(member *local.Member, writes *commit.Queue, chains Chains, isVo
 // HandleDelivery makes announcements due.
 func (s *Supplier) HandleDelivery() { s.dueCount = announcementsPerDelivery }
 
-// IsIdle reports whether Tick has only the periodic announcements to send.
-func (s *Supplier) IsIdle() bool { return s.dueCount == 0 && len(s.queue.waiting) == 0 }
-
 // Tick answers the fetches for which the uplink has capacity, and sends the announcements that are due to the next reachable peers.
 func (s *Supplier) Tick() {
 	s.serveFetches()

@@ -20,8 +20,6 @@ type Timing struct {
 	RejoinWait, AnswerWindow time.Duration
 	// TickInterval is the period of the timers that need no deadline of their own.
 	TickInterval time.Duration
-	// IdleTickInterval replaces it while a member has only periodic work. A large group spreads its poll over the short ticks.
-	IdleTickInterval time.Duration
 	// MinCycleTime bounds the signature checks per second that one relay causes.
 	MinCycleTime time.Duration
 	// MinTimeout is the least time after which a reply counts as late.
@@ -37,19 +35,14 @@ func computeTiming(roster *evidence.Roster) Timing {
 	// The work of a step grows with the member count, and above baseMemberCount so do the timers.
 	const baseMemberCount, baseTickInterval = 64, 20 * time.Millisecond
 	tickInterval := max(memberCount, baseMemberCount) * baseTickInterval / baseMemberCount
-	idleTickInterval := 4 * baseTickInterval
-	if roster.IsLargeGroup() {
-		idleTickInterval = tickInterval
-	}
 	return Timing{
-		RejoinWait:       lifetime + lifetime/64,
-		AnswerWindow:     lifetime - lifetime/64,
-		TickInterval:     tickInterval,
-		IdleTickInterval: idleTickInterval,
-		MinCycleTime:     memberCount * 50 * time.Microsecond,
-		MinTimeout:       3 * tickInterval,
-		SizeDelay:        3 * (tickInterval - baseTickInterval),
-		MinSpreadTime:    SpreadCopyCount * 3 * tickInterval / 2,
+		RejoinWait:    lifetime + lifetime/64,
+		AnswerWindow:  lifetime - lifetime/64,
+		TickInterval:  tickInterval,
+		MinCycleTime:  memberCount * 50 * time.Microsecond,
+		MinTimeout:    3 * tickInterval,
+		SizeDelay:     3 * (tickInterval - baseTickInterval),
+		MinSpreadTime: SpreadCopyCount * 3 * tickInterval / 2,
 	}
 }
 
