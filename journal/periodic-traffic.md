@@ -56,7 +56,7 @@ The harness asks for `/v1/time` 300 times a second, and each answer takes 41 que
 
 Without the probes, system calls are 50% of the time. Go's scheduler, with its calls to sleep and wake, is 32%, its monitor thread 7%, reading and handling messages 24%, and the engine's timer, which sends the periodic packets, 13%.
 The time rounds' signature checks are 2.6%, and signing 0.2%, so no change to signatures can approach the target. The cost is that of waking: 90 packets a second leave each node on 90 timer expiries, and as many arrive one by one.
-Sending several peers' packets on one expiry, or fewer packets, is untried.
+[The later attempts](idle-cost.md) have their own entry.
 
 ## Wrong guesses
 
