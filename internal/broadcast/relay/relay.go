@@ -176,7 +176,7 @@ func (r *Relay) HandleVote(message *wire.Vote) {
 func (r *Relay) countDueVotes(voted *tally) {
 	hadQuorum := voted.quorumAt != 0
 	if voted.countDueVotes(); !hadQuorum && voted.quorumAt != 0 {
-		r.pacer.recordQuorumTime(voted.quorumAt-voted.sentAt, estimateBlockSize(voted.block))
+		r.pacer.recordQuorumTime(voted.computeBusyTime(), estimateBlockSize(voted.block))
 	}
 }
 

@@ -141,6 +141,15 @@ func (t *tally) lacksOwnEcho() bool {
 	})
 }
 
+// computeBusyTime returns the time to the q-th vote, less that for which all those voters have only waited for the round.
+func (t *tally) computeBusyTime() time.Duration {
+	idleTime := t.quorumAt - t.sentAt
+	for _, vote := range t.votes {
+		idleTime = min(idleTime, time.Duration(t.block.Round-min(max(vote.Interval.Latest, 0), t.block.Round)))
+	}
+	return t.quorumAt - t.sentAt - idleTime
+}
+
 // getQuorumTime returns the time that the first q votes took, or a lower bound of what further ones take.
 func (t *tally) getQuorumTime() time.Duration {
 	return max(t.quorumAt-t.sentAt, t.member.Timing.TickInterval/4)

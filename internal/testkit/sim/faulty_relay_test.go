@@ -71,9 +71,13 @@ func (a *relayAttack) interceptBatch(sender *host, notAfter evidence.Time) *evid
 	return sender.process.publisher.pending[0]
 }
 
-// repeatWhileCurrent repeats step for three maximal lags, in which all honest members must stay current.
+// repeatWhileCurrent repeats step for three maximal lags, in which all honest members must stay current, and become complete.
 func (a *relayAttack) repeatWhileCurrent(step func()) {
 	a.t.Helper()
+	demanded := a.getTrueTime().Add(broadcast.ComputeMaxLag(a.roster))
+	for _, h := range a.honest {
+		h.process.engine.DemandCompleteness(demanded)
+	}
 	a.requireNoViolation(a.t, func() {
 		for startedAt := a.elapsed; a.elapsed < startedAt+3*broadcast.ComputeMaxLag(a.roster); a.runFor(a.maxDelay) {
 			step()
@@ -82,6 +86,11 @@ func (a *relayAttack) repeatWhileCurrent(step func()) {
 			}
 		}
 	})
+	for _, h := range a.honest {
+		if through := h.process.engine.GetCompleteThrough(); through < demanded {
+			a.t.Errorf("%s is complete through %s, expected at least %s", h, through, demanded)
+		}
+	}
 }
 
 func (a *relayAttack) requireHeight(sender *host, expected uint64) {
@@ -136,6 +145,10 @@ func TestLinkWhoseStampsARelayAlternatesIsDelivered(t *testing.T) {
 				locked, hidden = hidden, locked
 			}
 		})
+		if batch.Sender == a.relay.member {
+			// A faulty sender can keep its own link from every member for as long as it goes on.
+			a.runFor(2 * broadcast.ComputeMaxLag(a.roster))
+		}
 	})
 }
 
@@ -175,7 +188,7 @@ func TestCertificateWhosePayloadIsLostBlocksNoAnswer(t *testing.T) {
 	head := a.relay.disk.heads[a.relay.member]
 	lock := a.requireLock(head, a.relay.signBatch(head, a.getTrueTime(), []byte("hidden")))
 	a.requireNoViolation(t, func() {
-		for _, h := range a.honest {
+		for _, h := range a.hosts {
 			h.crash()
 			h.start()
 		}
