@@ -78,7 +78,8 @@ func buildDeliveryRounds(group *testroster.Group, heads []evidence.Head, roundCo
 		}
 		var proposals, confirmations wire.Items
 		for sender := senderMember; sender < len(heads); sender++ {
-			link, _ := group.BuildLink(heads[sender], group.SignBatch(sender, heads[sender], epoch, evidence.Content{Body: []byte{1}}), epoch)
+			batch := group.SignBatch(sender, heads[sender], epoch, evidence.Content{Body: []byte{1}})
+			link, _ := group.BuildLink(heads[sender], batch, epoch)
 			heads[sender], proposals.Proposed = link.GetHead(), append(proposals.Proposed, link)
 			confirmations.Confirmations = append(confirmations.Confirmations, buildConfirmation(link, epoch).Confirmations...)
 		}

@@ -46,7 +46,8 @@ func (c *checker) checkEchoed(link *linkRecord, round evidence.Time) {
 		link.echoRound = round
 		for rival := range c.iterateRivals(link) {
 			if rival.echoRound == round {
-				c.failf("echo uniqueness", "%s and %s are both echoed in round %s", describeEntry(link.Ready), describeEntry(rival.Ready), round)
+				c.failf("echo uniqueness", "%s and %s are both echoed in round %s",
+					describeEntry(link.Ready), describeEntry(rival.Ready), round)
 			}
 			c.checkRank(rival, link)
 		}

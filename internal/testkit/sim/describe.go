@@ -49,7 +49,8 @@ func describeSummary(summary wire.Summary) string {
 }
 
 func describeBlock(block *wire.Block) string {
-	description := fmt.Sprintf("block %x of round %s: proposes %s, repeats %s, confirms %s, locks %s", block.Digest[:3], describeRound(block.Round),
+	description := fmt.Sprintf("block %x of round %s: proposes %s, repeats %s, confirms %s, locks %s",
+		block.Digest[:3], describeRound(block.Round),
 		describeList(block.Proposed, func(link *evidence.Link) string { return describeEntry(link.Ready) }),
 		describeList(block.Repetitions, func(item wire.Repetition) string { return fmt.Sprintf("%d %x", item.Sender, item.Ready[:3]) }),
 		describeList(block.Confirmations, func(item wire.Confirmation) string {

@@ -56,7 +56,8 @@ func (d *disk) applyWrite(write *broadcast.Write, now evidence.Time) {
 	for _, delivery := range write.Deliveries {
 		sender := delivery.Ready.Sender
 		d.heads[sender], d.timeFloor = delivery.GetHead(), max(d.timeFloor, delivery.Stamp.Earliest)
-		d.storedDigests[sender], d.storedAt[sender] = append(d.storedDigests[sender], delivery.Ready.Digest), append(d.storedAt[sender], now)
+		d.storedDigests[sender] = append(d.storedDigests[sender], delivery.Ready.Digest)
+		d.storedAt[sender] = append(d.storedAt[sender], now)
 		if locks := d.locks[sender]; len(locks) > 0 && locks[0].Ready.Digest == delivery.Ready.Digest {
 			d.locks[sender] = slices.Delete(locks, 0, 1)
 		} else {

@@ -1,13 +1,11 @@
 package sim
 
 import (
-	"fmt"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/hillcrest-clearing/quorate/internal/broadcast"
-	"github.com/hillcrest-clearing/quorate/internal/testkit/knownbug"
 	"github.com/hillcrest-clearing/quorate/internal/wire"
 )
 
@@ -91,12 +89,11 @@ func TestMembersOnSeparateContinentsStayLiveIfLinksAreHidden(t *testing.T) {
 		return to == faulty[0].member && from != attacker.host && message.GetKind() == wire.KindSupply
 	}
 	var behindTime time.Duration
-	var violation error
 	for range 20 {
 		attacker.certifyOpening([]int{honest[0].member, honest[1].member, honest[2].member})
-		if behindTime += s.measureBehindTime(honest, time.Second); behindTime > 0 {
-			violation = fmt.Errorf("an honest member is not current for %s of 20s", behindTime)
-		}
+		behindTime += s.measureBehindTime(honest, time.Second)
 	}
-	knownbug.ExpectFailure(t, "F119", violation)
+	if behindTime > 0 || len(attacker.links) < 20 {
+		t.Errorf("an honest member is not current for %s of 20s with %d hidden links, expected 0s with 20", behindTime, len(attacker.links))
+	}
 }

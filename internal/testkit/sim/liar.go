@@ -103,7 +103,8 @@ func (l *liar) drawSummary(sender int) (summary wire.Summary) {
 		summary.Height = l.disk.heads[sender].Height + drawElement[uint64](l.random, 1, 1<<40)
 	}
 	if l.drawChance(claimOdds) {
-		summary.Tips = []wire.Tip{{Height: l.disk.heads[sender].Height + 1, Digest: l.drawSeed(), Round: l.adversary.drawFalseInterval().Latest}}
+		round := l.adversary.drawFalseInterval().Latest
+		summary.Tips = []wire.Tip{{Height: l.disk.heads[sender].Height + 1, Digest: l.drawSeed(), Round: round}}
 	}
 	return summary
 }

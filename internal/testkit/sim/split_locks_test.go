@@ -19,7 +19,8 @@ func TestSenderThatSplitTheLocksOpensAgain(t *testing.T) {
 		for _, body := range []string{"first", "second"} {
 			attacker.followDeliveries()
 			attacker.echoSubject(sender.signBatch(attacker.getHead(), s.getTrueTime(), []byte(body)), members, func() {
-				branches, attacker.links = append(branches, attacker.links[len(attacker.links)-1]), slices.Clip(attacker.links[:len(attacker.links)-1])
+				last := len(attacker.links) - 1
+				branches, attacker.links = append(branches, attacker.links[last]), slices.Clip(attacker.links[:last])
 			})
 			s.runFor(10 * time.Millisecond)
 		}
