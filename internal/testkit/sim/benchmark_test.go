@@ -49,6 +49,7 @@ func BenchmarkDeliveryRound(b *testing.B) {
 			copy(node.disk.heads, heads)
 			node.rejoinEmptyGroup()
 			node.electRelay(relayMember)
+			node.advanceTime(group.Limits.StampWindow)
 			b.StartTimer()
 		}
 		before := node.engine.GetCounters()
