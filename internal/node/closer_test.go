@@ -36,7 +36,7 @@ func TestOnlyAFloodOfReportsPausesAPeer(t *testing.T) {
 	terms := &evidence.ClosingTerms{Successor: successor.GetDigest(), Heads: make([]evidence.Position, first.GetMemberCount())}
 	certificate := first.CertifyDigests(now, first.ComputeClosingDigest(evidence.TagClosingPrepare, terms))
 	message := (&epoch.Report{Successor: successor.File, Terms: terms, Certificate: certificate}).Append(nil)
-	isPaused := func(peer int) bool { return node.inboxes.budgets.IsPaused(time.Since(node.inboxes.startedAt), peer) }
+	isPaused := func(peer int) bool { return node.inboxes.budgets.IsPaused(node.counter.Read(), peer) }
 
 	// Each peer sends its report before the seal and after the missed certificate, and once more in a rejoin's answer.
 	for count := 1; count <= 3; count++ {

@@ -31,21 +31,18 @@ type inboxes struct {
 	// No other mutex is acquired under mutex.
 	mutex   sync.Mutex
 	budgets *admission.Controller
-	// startedAt is the origin of the budgets' time. They tolerate a slewed clock, which unlike the counter costs no system call.
-	startedAt time.Time
 }
 
 func newInboxes(node *Node) *inboxes {
 	return &inboxes{
 		node: node, submissions: submissionGroups{node: node}, budgets: admission.NewController(node.roster, node.self),
-		startedAt: time.Now(),
 	}
 }
 
 func (i *inboxes) updateBudgets(update func(budgets *admission.Controller, now time.Duration)) {
 	i.mutex.Lock()
 	defer i.mutex.Unlock()
-	update(i.budgets, time.Since(i.startedAt))
+	update(i.budgets, i.node.counter.Read())
 }
 
 func queryBudgets[T any](i *inboxes, query func(budgets *admission.Controller, now time.Duration) T) (result T) {

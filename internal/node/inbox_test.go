@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"log/slog"
 	"testing"
-	"time"
 
 	"github.com/hillcrest-clearing/quorate/internal/counter"
 	"github.com/hillcrest-clearing/quorate/internal/dissemination"
@@ -48,7 +47,7 @@ func TestRootAndNotForwarderAnswersForAnAuthenticEnvelope(t *testing.T) {
 		requireError(t, node.handle(transfer.To, transfer.Data), nil)
 	}
 	for peer := range group.GetMemberCount() {
-		if isPaused := node.inboxes.budgets.IsPaused(time.Since(node.inboxes.startedAt), peer); isPaused != (peer == root) {
+		if isPaused := node.inboxes.budgets.IsPaused(node.counter.Read(), peer); isPaused != (peer == root) {
 			t.Errorf("member %d is paused: %t, expected that only the root is", peer, isPaused)
 		}
 	}

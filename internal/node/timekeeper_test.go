@@ -32,7 +32,7 @@ func TestFloodOfTimeMessagesPausesItsPeer(t *testing.T) {
 		Roster: group.Roster, Counter: node.counter, MaxRoundAge: time.Second, GetTimeFloor: func() evidence.Time { return 0 },
 	})
 	message := clock.EncodeMessage(&clock.FetchMessage{})
-	for count := 0; !node.inboxes.budgets.IsPaused(time.Since(node.inboxes.startedAt), peer); count++ {
+	for count := 0; !node.inboxes.budgets.IsPaused(node.counter.Read(), peer); count++ {
 		if requireError(t, node.inboxes.handleMessage(peer, message), nil); count == maxCount {
 			t.Fatalf("member %d is not paused after %d messages", peer, count)
 		}
