@@ -36,8 +36,8 @@ func listCutoffVerdicts(t *testing.T, c *cluster, n *node, cutoff time.Time) (ro
 	return rows
 }
 
-// pauseSenderUnderLoad pauses sender, with publishes in flight, from before cutoff until more than blockLifetime after it.
-func pauseSenderUnderLoad(t *testing.T, sender, observer *node) (cutoff time.Time) {
+// pauseSenderUnderLoad pauses sender and others, with publishes in flight, from before cutoff until more than blockLifetime after it.
+func pauseSenderUnderLoad(t *testing.T, sender, observer *node, others ...*node) (cutoff time.Time) {
 	t.Helper()
 	ctx, cancel := context.WithCancel(t.Context())
 	var publishers sync.WaitGroup
@@ -51,10 +51,19 @@ func pauseSenderUnderLoad(t *testing.T, sender, observer *node) (cutoff time.Tim
 			}
 		})
 	}
-	observer.waitForRecords(t, sender.publishBulletin(t, object{"body": "under load"}, http.StatusCreated))
-	signalNodes(syscall.SIGSTOP, sender)
-	defer signalNodes(syscall.SIGCONT, sender)
-	cutoff = observer.publishBulletin(t, object{"body": "cutoff"}, http.StatusCreated).Interval.Latest.Time
+	startedAt := time.Now()
+	last := sender.publishBulletin(t, object{"body": "under load"}, http.StatusCreated)
+	observer.waitForRecords(t, last)
+	paused := append([]*node{sender}, others...)
+	signalNodes(syscall.SIGSTOP, paused...)
+	defer signalNodes(syscall.SIGCONT, paused...)
+	if len(others) == 0 {
+		cutoff = observer.publishBulletin(t, object{"body": "cutoff"}, http.StatusCreated).Interval.Latest.Time
+	} else {
+		// Without a quorum nothing gets a stamp. The margin covers the stamps that end after the pause has begun.
+		const margin = 100 * time.Millisecond
+		cutoff = last.Interval.Latest.Add(time.Since(startedAt) + margin)
+	}
 	time.Sleep(blockLifetime + time.Second)
 	return cutoff
 }
@@ -64,9 +73,9 @@ func TestSenderThatIsPausedAcrossTheCutoffReleasesLate(t *testing.T) {
 	c := startCluster(t, 4)
 	sender, observer := c.nodes[3], c.nodes[1]
 	earlyRecord := observer.publishBulletin(t, object{"body": "early"}, http.StatusCreated)
-	// A pause can miss the span between a batch's stamp and its ready entry.
-	waitUntil(t, "a pause causes a late release", func() bool {
-		cutoff := pauseSenderUnderLoad(t, sender, observer)
+	hasLateRelease := func(others ...*node) bool {
+		cutoff := pauseSenderUnderLoad(t, sender, observer, others...)
+		waitUntilReady(t, c.nodes...)
 		observer.waitForRecords(t, sender.publishBulletin(t, object{"body": "resumed"}, http.StatusCreated))
 		rows := listCutoffVerdicts(t, c, observer, cutoff)
 		for _, row := range rows {
@@ -80,5 +89,9 @@ func TestSenderThatIsPausedAcrossTheCutoffReleasesLate(t *testing.T) {
 		return slices.ContainsFunc(rows, func(row reportedBulletin) bool {
 			return row.Sender == sender.name && row.Cutoff == "late_release"
 		})
-	})
+	}
+	// The others finish the links of a paused sender, so only the loss of the quorum must delay
+	// a release. Such a pause can miss the span between a link's echo and its confirmation.
+	hasLateRelease()
+	waitUntil(t, "a pause causes a late release", func() bool { return hasLateRelease(c.nodes[2]) })
 }
