@@ -13,6 +13,7 @@ import (
 	"github.com/hillcrest-clearing/quorate/internal/config"
 	"github.com/hillcrest-clearing/quorate/internal/counter"
 	"github.com/hillcrest-clearing/quorate/internal/node"
+	"github.com/hillcrest-clearing/quorate/internal/nodeerror"
 )
 
 // Environment is what a node takes from its host. Each zero field selects the production value.
@@ -33,7 +34,7 @@ func Run(ctx context.Context, settings *config.Node, environment Environment) er
 	}
 	for {
 		err := run(ctx, settings, environment)
-		if !errors.Is(err, node.ErrRolledBack) {
+		if !errors.Is(err, nodeerror.ErrRolledBack) {
 			return err
 		} else if ctx.Err() != nil {
 			return nil

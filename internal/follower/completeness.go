@@ -7,7 +7,7 @@ import (
 
 	"github.com/hillcrest-clearing/quorate/evidence"
 	"github.com/hillcrest-clearing/quorate/internal/attestation"
-	"github.com/hillcrest-clearing/quorate/internal/node"
+	"github.com/hillcrest-clearing/quorate/internal/health"
 	"github.com/hillcrest-clearing/quorate/internal/nodeerror"
 	"github.com/hillcrest-clearing/quorate/internal/wait"
 )
@@ -16,10 +16,10 @@ import (
 const retryInterval = 50 * time.Millisecond
 
 // GetHealth has HasQuorum while an attestation is fresh, and Live while one that the history covers is.
-func (f *Follower) GetHealth() node.Health {
+func (f *Follower) GetHealth() health.State {
 	state := f.freshness.getState()
 	isCaughtUp := state.covered != nil && f.history.HasClosedEpochs()
-	return node.Health{
+	return health.State{
 		CaughtUp: isCaughtUp, Live: isCaughtUp && f.freshness.isFresh(state.covered), HasQuorum: f.freshness.isFresh(state.latest),
 		HasStorage: !f.hasStorageFailed.Load(),
 	}

@@ -21,7 +21,7 @@ import (
 	"github.com/hillcrest-clearing/quorate/internal/counter"
 	"github.com/hillcrest-clearing/quorate/internal/history"
 	"github.com/hillcrest-clearing/quorate/internal/linkorder"
-	"github.com/hillcrest-clearing/quorate/internal/node"
+	"github.com/hillcrest-clearing/quorate/internal/nodeerror"
 	"github.com/hillcrest-clearing/quorate/internal/reconfig"
 	"github.com/hillcrest-clearing/quorate/internal/store"
 	"github.com/hillcrest-clearing/quorate/internal/store/superblock"
@@ -97,15 +97,15 @@ func (f *Follower) Run(ctx context.Context) {
 	tasks.Wait()
 }
 
-// Close follows the end of Run and of all reads. After a rollback it returns node.ErrRolledBack, and the caller opens a new Follower.
+// Close follows the end of Run and of all reads. After a rollback it returns nodeerror.ErrRolledBack, and the caller opens a new Follower.
 func (f *Follower) Close() (err error) {
 	if f.rival != nil {
-		err = cmp.Or(reconfig.ReplaceEpochs(f.settings, f.history.ListParts(), f.rival, f.logger), node.ErrRolledBack)
+		err = cmp.Or(reconfig.ReplaceEpochs(f.settings, f.history.ListParts(), f.rival, f.logger), nodeerror.ErrRolledBack)
 	}
 	return errors.Join(err, f.history.Close())
 }
 
-// confirmRollback returns node.ErrRolledBack if the group has given up the follower's epoch for that of rival. A faulty
+// confirmRollback returns nodeerror.ErrRolledBack if the group has given up the follower's epoch for that of rival. A faulty
 // upstream can keep a recovery that a later restore has rolled back, so a quorum must show that it runs that of rival now.
 func (f *Follower) confirmRollback(current *session, rival *evidence.RosterFile) error {
 	var nonce attestation.Nonce
@@ -115,7 +115,7 @@ func (f *Follower) confirmRollback(current *session, rival *evidence.RosterFile)
 		return fmt.Errorf("the upstream has a recovery without epoch %d: %w", f.GetRoster().Epoch, err)
 	}
 	f.rival = rival
-	return node.ErrRolledBack
+	return nodeerror.ErrRolledBack
 }
 
 // GetHistory returns the stores of all epochs, for reads.

@@ -6,25 +6,11 @@ import (
 	"github.com/hillcrest-clearing/quorate/evidence"
 	"github.com/hillcrest-clearing/quorate/internal/broadcast"
 	"github.com/hillcrest-clearing/quorate/internal/conflict"
+	"github.com/hillcrest-clearing/quorate/internal/health"
 )
 
 // Health is the state that decides how the node answers requests.
-type Health struct {
-	// CaughtUp is true once the node has rejoined after its start or a failed write, and has all closed epochs.
-	CaughtUp bool
-	// Live is true while the node is caught up, reaches a quorum, has trusted time, and
-	// is known to lag behind its peers by less than broadcast.ComputeMaxLag.
-	Live       bool
-	HasQuorum  bool
-	HasTime    bool
-	HasStorage bool
-	// CanPublish implies HasQuorum, HasTime and HasStorage, and that the node's opening entry is delivered.
-	CanPublish bool
-	// HasConflict is true while one of Status.Conflicts is confirmed. CaughtUp is then false.
-	HasConflict bool
-	// IsComparing is true while reads must wait, because the peers may yet contradict the links with which the node has started.
-	IsComparing bool
-}
+type Health = health.State
 
 // SenderStatus is the progress of one member's stream at this node.
 type SenderStatus struct {

@@ -2,16 +2,13 @@ package node
 
 import (
 	"context"
-	"errors"
 
 	"github.com/hillcrest-clearing/quorate/evidence"
 	"github.com/hillcrest-clearing/quorate/internal/config"
+	"github.com/hillcrest-clearing/quorate/internal/nodeerror"
 	"github.com/hillcrest-clearing/quorate/internal/reconfig"
 	"github.com/hillcrest-clearing/quorate/internal/wait"
 )
-
-// ErrRolledBack is the result of Service.Run after a rollback. The caller reloads the rosters, and calls Open.
-var ErrRolledBack = errors.New("a restore of the group has rolled back the node's epoch")
 
 // laterRecoveryFlag plus a sequence floor, as the epoch of a request for a successor,
 // asks for all adopted rosters if their floor is higher.
@@ -59,7 +56,7 @@ func (s *Service) adoptRival(settings *config.Node, rival *evidence.RosterFile) 
 	if err := reconfig.ReplaceEpochs(settings, s.history.ListParts(), rival, s.environment.Logger); err != nil {
 		s.environment.Logger.Error("cannot set the rolled-back epochs aside: the node tries again", "error", err)
 	}
-	return ErrRolledBack
+	return nodeerror.ErrRolledBack
 }
 
 func (s *Service) exportUnretainedLinks(settings *config.Node) {

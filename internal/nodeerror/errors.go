@@ -35,3 +35,6 @@ func NewCaused(cause error, format string, arguments ...any) error {
 
 func (e *causedError) Error() string { return e.message }
 func (e *causedError) Unwrap() error { return e.cause }
+
+// ErrRolledBack is the result of a member's or a follower's Run after a rollback. The caller reloads the rosters, and opens it again.
+var ErrRolledBack = errors.New("a restore of the group has rolled back the node's epoch")
