@@ -2,7 +2,7 @@
 
 ## Problem
 
-61 nodes without bulletins took 3.3 cores with one open stream each, and 5.1 under the harness's probes. The target is 1 core. It is **missed**: they now take about 3.1 and 4.2.
+61 nodes without bulletins took 3.3 cores with one open stream each, and 5.1 under the harness's probes. The target is 1 core. It is **missed**: they now take 4.4 with probes. Without them, the gain is within the noise.
 [Signatures are 3%](periodic-traffic.md#where-an-idle-group-spends-its-time). The rest is mostly wake-ups, and the cold caches that follow each.
 
 All figures are from virtual machines with 32 cores of an AMD EPYC. Counts are from `perf stat` on a shared one, whose processor times vary by a fifth between runs.
@@ -32,15 +32,20 @@ About half of all system calls read the raw counter, but they were 3% of the tim
 | Confirm progress lines with the pongs of the announcements | Not built. A pong is held for up to 0.67 s, so nearly every freeze would begin inside a check, which cannot detect that | no |
 | All peers announce to one receiver at the same trusted time | Not built. It would save most of 90 wake-ups, but the pings would queue behind each other, and widen trusted time | no |
 
-The first and third options together, in three runs in turn with `726bf92` on a machine that ran nothing else:
+The two kept options, `bef977f` against `3f76f81`, alternating, in runs of 8 s with probes on a machine that ran nothing else. Its processors waited for the host
+for 13, 82 and 300 s before, and for 5, 22 and 22 s after, so only the first run of each compares fairly.
 
-| With probes, `--rate 0` | Before | After |
+| Figure | Before | After |
 | --- | --- | --- |
-| Cores | 5.49, 5.14, 4.85 | 4.37, 4.14, 4.01 |
-| `/v1/time`: latency, p99, ms | 2.57, 2.47, 2.32 | 3.02, 2.82, 2.72 |
-| `/v1/time`: width, p99, ms | 2.25, 2.09, 2.07 | 2.45, 2.35, 2.15 |
+| Cores with `--rate 0` | 5.17, 6.71, 8.70 | 4.42, 4.77, 4.44 |
+| `/v1/time` there: latency, p50, ms | 1.25, 1.67, 4.69 | 1.44, 1.54, 1.45 |
+| `/v1/time` there: width, p99, ms | 2.10, 8.03, 15.6 | 2.31, 2.49, 2.49 |
+| Cores at 8/s | 7.27, 7.63, 9.24 | 6.35, 6.39, 6.36 |
+| p50 at 8/s, ms | 15.9, 20.0, 29.9 | 14.7, 15.6, 14.9 |
+| p99 at 3,000/s, ms | 104, 111, 129 | 59, 73, 82, which failed the scenario's expectation |
 
-Writing in turn thus costs an answer 0.4 ms. At 3,000/s the latency followed the host's other tenants, and showed no difference: p99 115, 80, 65 ms before, and 135, 55, 92 after.
+Writing in turn thus adds about 0.2 ms to an answer of `/v1/time`, and to its width. The gain under load is not established. The first and third options together, against `726bf92`,
+had a p99 of 135, 55 and 92 ms against 115, 80 and 65, with one such failure on each side. They took 4.37, 4.14 and 4.01 cores with `--rate 0`, against 5.49, 5.14 and 4.85.
 
 **The longer tick** changes the simulator's random draws, and four of its tests then fail at their fixed seeds. One of them, `TestGroupKeepsTimeAndDeliversAfterADropInBandwidth`, fails for
 4 of the seeds 1 to 8 without the change, and for 2 with it. The other three were not analyzed. The change can return once the system passes them at any seed.
