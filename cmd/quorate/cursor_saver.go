@@ -1,13 +1,18 @@
 package main
 
 import (
+	"bytes"
 	"cmp"
+	"fmt"
 	"os"
 	"reflect"
 	"time"
 
+	"github.com/go-json-experiment/json"
+
 	"github.com/hillcrest-clearing/quorate/client"
 	"github.com/hillcrest-clearing/quorate/evidence"
+	"github.com/hillcrest-clearing/quorate/internal/textfile"
 )
 
 const (
@@ -26,6 +31,22 @@ type cursorFile struct {
 	// TornPipe is the pipeID of an output that may end inside a line.
 	TornPipe string `json:"torn_pipe,omitempty"`
 	client.Position
+}
+
+// readCursorFile returns nil if the file at path is empty. It refuses any other file than a cursor file of filter.
+func readCursorFile(path string, filter *feedFilter) (saved *cursorFile, _ error) {
+	text, err := textfile.Read(path)
+	switch {
+	case err != nil:
+		return nil, fmt.Errorf("--cursor-file: %w", err)
+	case len(bytes.TrimSpace(text)) == 0:
+		return saved, nil
+	case json.Unmarshal(text, &saved, json.RejectUnknownMembers(true)) != nil || saved == nil || saved.IsZero():
+		return nil, fmt.Errorf("--cursor-file %s has other content, expected a file that subscribe wrote, or query", path)
+	case saved.formatFlags() != filter.formatFlags():
+		return nil, fmt.Errorf("--cursor-file %s belongs to %s: use those filters, or another file", path, saved.formatFlags())
+	}
+	return saved, nil
 }
 
 // writtenPosition is the position after the first outputSize bytes of the output.

@@ -2,6 +2,7 @@ package main
 
 import (
 	"errors"
+	"fmt"
 	"regexp"
 	"slices"
 
@@ -40,6 +41,16 @@ func (v nonEmptyValue) Set(text string) error {
 	return v.Value.Set(text)
 }
 
+// singleValue is a filter that refuses a second value, which would replace the first and so omit its matches.
+type singleValue struct{ pflag.Value }
+
+func (v singleValue) Set(text string) error {
+	if previous := v.String(); previous != "" && previous != text {
+		return fmt.Errorf("the flag is already %q, expected one value", previous)
+	}
+	return v.Value.Set(text)
+}
+
 // outputPathValue is a flag that names a file or directory to create.
 type outputPathValue struct{ pflag.Value }
 
@@ -47,13 +58,16 @@ func (v outputPathValue) Set(text string) error {
 	return errors.Join(config.ValidatePath("the value", text), v.Value.Set(text))
 }
 
-// restrictFlagValues applies decimalValue, nonEmptyValue and outputPathValue to the flags of command and its subcommands.
+// restrictFlagValues applies the types above to the flags of command and its subcommands.
 func restrictFlagValues(command *cobra.Command) {
 	command.Flags().VisitAll(func(flag *pflag.Flag) {
 		if slices.Contains([]string{"int", "int32", "int64", "uint", "uint32", "uint64"}, flag.Value.Type()) {
 			flag.Value = decimalValue{flag.Value}
 		} else if slices.Contains(nonEmptyFlagNames, flag.Name) {
 			flag.Value = nonEmptyValue{flag.Value}
+		}
+		if flag.Value.Type() == "string" && slices.Contains([]string{"key", "ref", "topic-prefix"}, flag.Name) {
+			flag.Value = singleValue{flag.Value}
 		}
 		if flag.Name == "dir" || flag.Name == "output" || flag.Name == "cursor-file" {
 			flag.Value = outputPathValue{flag.Value}

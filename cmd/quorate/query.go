@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 	"slices"
 
@@ -71,6 +72,10 @@ func (q *queryCommand) resolveFlags() (err error) {
 		return errors.New("--as-of requires --latest-per-key")
 	case q.cursorPath != "" && q.order == "" && !q.query.LatestPerKey:
 		return errors.New("--cursor-file requires --latest-per-key or --order")
+	case q.cursorPath != "": // savePosition must not replace another file, or the position of another feed.
+		if _, err := readCursorFile(q.cursorPath, &q.filter); !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
 	case q.ref != "":
 		if q.query.Ref, err = client.ParseRef(q.ref); err != nil {
 			return fmt.Errorf("--ref: %w", err)

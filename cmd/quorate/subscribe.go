@@ -1,7 +1,6 @@
 package main
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -10,11 +9,9 @@ import (
 	"runtime/debug"
 	"time"
 
-	"github.com/go-json-experiment/json"
 	"github.com/spf13/cobra"
 
 	"github.com/hillcrest-clearing/quorate/client"
-	"github.com/hillcrest-clearing/quorate/internal/textfile"
 )
 
 // minSaveInterval spaces the saves of --cursor-file between progress lines. A save takes three syncs.
@@ -157,23 +154,15 @@ func (s *subscribeCommand) resolvePosition() (err error) {
 	if s.cursorPath == "" {
 		return nil
 	}
-	text, err := textfile.Read(s.cursorPath)
-	if errors.Is(err, fs.ErrNotExist) {
+	saved, err := readCursorFile(s.cursorPath, &s.filter)
+	switch {
+	case errors.Is(err, fs.ErrNotExist):
 		return nil
-	}
-	if err != nil {
-		return fmt.Errorf("--cursor-file: %w", err)
-	}
-	if len(bytes.TrimSpace(text)) == 0 {
+	case err != nil:
+		return err
+	case saved == nil:
 		return fmt.Errorf("--cursor-file %s is empty, so its position is lost: delete it, and choose one with --from or --after",
 			s.cursorPath)
-	}
-	var saved cursorFile
-	if json.Unmarshal(text, &saved, json.RejectUnknownMembers(true)) != nil || saved.IsZero() {
-		return fmt.Errorf("--cursor-file %s has %.60q, expected a file that subscribe wrote", s.cursorPath, text)
-	}
-	if saved.formatFlags() != s.filter.formatFlags() {
-		return fmt.Errorf("--cursor-file %s belongs to %s: use those filters, or another file", s.cursorPath, saved.formatFlags())
 	}
 	s.options.FromTime, s.timeRange.from = saved.FromTime, ""
 	s.options.Position, s.outputSize, s.tornPipe = saved.Position, saved.OutputSize, saved.TornPipe
