@@ -3,6 +3,7 @@ package history
 import (
 	"context"
 	"fmt"
+	"math"
 	"slices"
 	"sync"
 
@@ -51,7 +52,7 @@ func (h *History) Search(ctx context.Context, search Search) (page SearchPage, e
 			return page, store.ErrCursorInvalid
 		}
 	}
-	result, isCached := h.remainders.takeRemainder(search.formatIdentity(len(parts)))
+	result, isCached := h.remainders.takeRemainder(search.formatIdentity(len(parts)), search.After)
 	if !isCached {
 		if result, err = search.findMatches(ctx, parts); err != nil {
 			return page, err
@@ -69,8 +70,8 @@ func (h *History) Search(ctx context.Context, search Search) (page SearchPage, e
 	if count < len(result.matches) || result.isTruncated {
 		page.Next = new(result.matches[count-1].TimeKey)
 	}
-	if search.After = page.Next; search.IsLatestPerKey && count < len(result.matches) {
-		result.identity, result.matches = search.formatIdentity(len(parts)), result.matches[count:]
+	if search.IsLatestPerKey && count < len(result.matches) {
+		result.identity, result.matches = search.formatIdentity(len(parts)), result.matches[count-1:]
 		h.remainders.addRemainder(result)
 	}
 	return page, nil
@@ -98,11 +99,11 @@ func (s *Search) findMatches(ctx context.Context, parts []*Part) (result remaind
 	return result, err
 }
 
-// formatIdentity returns all that determines the remaining results of s. A new epoch can exclude records.
+// formatIdentity returns all that determines the results of all pages of s. A new epoch can exclude records.
 func (s *Search) formatIdentity(epochCount int) string {
 	plain := *s
 	plain.Sender, plain.Range, plain.After, plain.Limit = nil, nil, nil, 0
-	return fmt.Sprintf("%#v %s %s %s %d", plain, formatOptional(s.Sender), formatOptional(s.Range), formatOptional(s.After), epochCount)
+	return fmt.Sprintf("%#v %s %s %d", plain, formatOptional(s.Sender), formatOptional(s.Range), epochCount)
 }
 
 func formatOptional[T any](value *T) string {
@@ -112,7 +113,7 @@ func formatOptional[T any](value *T) string {
 	return fmt.Sprintf("%#v", *value)
 }
 
-// remainder is the next results of a search.
+// remainder is consecutive results of a search. In a remainderCache they start with the last one that a page had.
 type remainder struct {
 	identity string
 	matches  []store.Match
@@ -135,13 +136,24 @@ func (c *remainderCache) addRemainder(added remainder) {
 	}
 }
 
-func (c *remainderCache) takeRemainder(identity string) (found remainder, isFound bool) {
+// takeRemainder returns results that follow after. Other nodes may have served the pages since the cached one.
+func (c *remainderCache) takeRemainder(identity string, after *store.TimeKey) (found remainder, isFound bool) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	index := slices.IndexFunc(c.remainders, func(cached remainder) bool { return cached.identity == identity })
-	if index >= 0 {
-		found = c.remainders[index]
-		c.remainders = slices.Delete(c.remainders, index, index+1)
+	// The nearest one leaves the others to slower readers of the same search.
+	nearest, nearestPosition := -1, math.MaxInt
+	for index, cached := range c.remainders {
+		if cached.identity != identity || after == nil {
+			continue
+		}
+		candidates := cached.matches[:min(nearestPosition, len(cached.matches)-1)]
+		if position := slices.IndexFunc(candidates, func(match store.Match) bool { return match.TimeKey == *after }); position >= 0 {
+			nearest, nearestPosition = index, position
+		}
 	}
-	return found, index >= 0
+	if nearest >= 0 {
+		found = c.remainders[nearest]
+		found.matches, c.remainders = found.matches[nearestPosition+1:], slices.Delete(c.remainders, nearest, nearest+1)
+	}
+	return found, nearest >= 0
 }

@@ -257,3 +257,23 @@ func TestSearchRefusesASnapshotThatTheNodeLacks(t *testing.T) {
 		t.Errorf("error is %v, expected ErrCursorInvalid", err)
 	}
 }
+
+func TestRemainderServesAPageAfterThoseOfOtherNodes(t *testing.T) {
+	t.Parallel()
+	matches := make([]store.Match, 10)
+	for index := range matches {
+		matches[index].Sequence = uint64(index)
+	}
+	var cache remainderCache
+	cache.addRemainder(remainder{identity: "search", matches: matches[1:]})
+	cache.addRemainder(remainder{identity: "search", matches: matches[4:]})
+	for _, test := range []struct {
+		identity             string
+		after, expectedCount int
+	}{{"other", 5, 0}, {"search", 0, 0}, {"search", 9, 0}, {"search", 6, 3}, {"search", 1, 8}, {"search", 6, 0}} {
+		found, isFound := cache.takeRemainder(test.identity, &matches[test.after].TimeKey)
+		if isFound != (test.expectedCount > 0) || !slices.Equal(found.matches, matches[len(matches)-test.expectedCount:]) {
+			t.Errorf("%+v: takeRemainder returns %v and %t", test, found.matches, isFound)
+		}
+	}
+}
