@@ -28,7 +28,14 @@ The price is that a follower fetches nothing of the open epoch while the group h
 
 Progress cannot be the criterion, because a faulty upstream can send a little of everything. A session ends unless it yields a covered attestation
 within the maximal lag. A long catch-up therefore rotates through the upstreams, which costs only connections. The timeout doubles for an upstream that was
-within a frame, so that a slow link still advances.
+within a fetch and has answered a request for an attestation, so that a slow one still advances. At first only a begun frame counted:
+a follower then never caught up if the roster, or the start of a response, took 3 s.
+
+## Epochs
+
+A verified closing was first taken as enough to adopt an epoch. But a recovery that a later restore has rolled back still verifies. If the later
+backups were the newer ones, an upstream that replayed it made the follower answer 410 for retained bulletins. So each adoption
+waits for an attestation of the offered epoch, as the rollback of one already did.
 
 ## Exports
 

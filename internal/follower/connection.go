@@ -31,7 +31,7 @@ const maxRunSize = 64 << 20
 type connection struct {
 	url, token string
 	transport  *http.Transport
-	// transferCount is the number of frames that have begun and not ended.
+	// transferCount is the number of running calls of fetchRoster and fetchLinks.
 	transferCount atomic.Int32
 }
 
@@ -78,6 +78,8 @@ func (c *connection) fetchBody(ctx context.Context, path string, parameters url.
 }
 
 func (c *connection) fetchRoster(ctx context.Context) (*evidence.RosterFile, error) {
+	c.transferCount.Add(1)
+	defer c.transferCount.Add(-1)
 	text, err := c.fetchBody(ctx, "/v1/roster", nil)
 	if err != nil {
 		return nil, err
@@ -126,7 +128,7 @@ func (c *connection) readLinks(
 		} else if err != nil {
 			return err
 		}
-		frame, err := c.readFrame(body, int64(size), int64(max(maxRunSize, wire.ComputeMaxChainSize(roster))))
+		frame, err := readFrame(body, int64(size), int64(max(maxRunSize, wire.ComputeMaxChainSize(roster))))
 		if err != nil {
 			return err
 		}
@@ -143,12 +145,10 @@ func (c *connection) readLinks(
 }
 
 // readFrame allocates only as the data arrives.
-func (c *connection) readFrame(body io.Reader, size, maxSize int64) ([]byte, error) {
+func readFrame(body io.Reader, size, maxSize int64) ([]byte, error) {
 	if size > maxSize {
 		return nil, fmt.Errorf("the upstream's frame has %d bytes, limit is %d", size, maxSize)
 	}
-	c.transferCount.Add(1)
-	defer c.transferCount.Add(-1)
 	frame := bytes.NewBuffer(make([]byte, 0, min(size, wire.MaxSupplyBytes)+bytes.MinRead))
 	_, err := io.CopyN(frame, body, size)
 	return frame.Bytes(), err
@@ -156,6 +156,8 @@ func (c *connection) readFrame(body io.Reader, size, maxSize int64) ([]byte, err
 
 // fetchLinks returns verified links above heights, at least one.
 func (c *connection) fetchLinks(ctx context.Context, roster *evidence.Roster, heights []uint64) (links []evidence.Delivery, _ error) {
+	c.transferCount.Add(1)
+	defer c.transferCount.Add(-1)
 	err := c.readLinks(ctx, roster, heights, false, func(frame []evidence.Delivery) bool {
 		isFirst := links == nil // Reading on to the end keeps the connection.
 		links = append([]evidence.Delivery{}, frame...)

@@ -7,7 +7,6 @@ package follower
 import (
 	"cmp"
 	"context"
-	"crypto/rand"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -26,6 +25,7 @@ import (
 	"github.com/hillcrest-clearing/quorate/internal/store"
 	"github.com/hillcrest-clearing/quorate/internal/store/superblock"
 	"github.com/hillcrest-clearing/quorate/internal/textfile"
+	"github.com/hillcrest-clearing/quorate/internal/wait"
 )
 
 // Follower is safe for concurrent use.
@@ -108,9 +108,7 @@ func (f *Follower) Close() (err error) {
 // confirmRollback returns nodeerror.ErrRolledBack if the group has given up the follower's epoch for that of rival. A faulty
 // upstream can keep a recovery that a later restore has rolled back, so a quorum must show that it runs that of rival now.
 func (f *Follower) confirmRollback(current *session, rival *evidence.RosterFile) error {
-	var nonce attestation.Nonce
-	rand.Read(nonce[:])
-	_, err := current.fetchAttestation(current.ctx, rival.Roster, nonce)
+	err := current.confirmEpoch(rival.Roster)
 	if err = cmp.Or(err, reconfig.CheckLastDeliveries(current.ctx, f.history.GetLastPart(), rival)); err != nil {
 		return fmt.Errorf("the upstream has a recovery without epoch %d: %w", f.GetRoster().Epoch, err)
 	}
@@ -129,11 +127,18 @@ func (f *Follower) GetRoster() *evidence.Roster { return f.GetRosterFile().Roste
 
 // adoptEpochs adds the later epochs of offered, which is verified and has every closing.
 // It stores them first, so that a restart finds every store.
-func (f *Follower) adoptEpochs(offered *evidence.RosterFile) error {
+//
+// It waits until a quorum runs the last one. An epoch that a restore has rolled back verifies too, and can declare retained links lost.
+func (f *Follower) adoptEpochs(current *session, offered *evidence.RosterFile) error {
 	known := f.GetRosterFile()
 	merged, err := config.ExtendRoster(known, offered)
 	if err != nil || merged.Roster.Epoch == known.Roster.Epoch {
 		return err
+	}
+	for err := current.confirmEpoch(merged.Roster); err != nil; err = current.confirmEpoch(merged.Roster) {
+		if !wait.ForDuration(current.ctx, retryInterval) {
+			return err
+		}
 	}
 	text, err := merged.Encode()
 	if err == nil {

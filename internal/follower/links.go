@@ -32,7 +32,7 @@ func (f *Follower) copyHistory(current *session) (err error) {
 		if err == nil && reconfig.IsRolledBack(f.GetRosterFile(), offered) {
 			return f.confirmRollback(current, offered)
 		} else if err == nil {
-			err = cmp.Or(f.adoptEpochs(offered), f.recoverStores())
+			err = cmp.Or(f.adoptEpochs(current, offered), f.recoverStores())
 		}
 		for _, part := range f.history.ListParts() {
 			for err == nil && part.IsClosed() && part.NeedsLinks() {

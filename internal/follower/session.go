@@ -3,6 +3,7 @@ package follower
 import (
 	"cmp"
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"sync"
@@ -10,6 +11,8 @@ import (
 	"time"
 
 	"github.com/hillcrest-clearing/quorate/client"
+	"github.com/hillcrest-clearing/quorate/evidence"
+	"github.com/hillcrest-clearing/quorate/internal/attestation"
 	"github.com/hillcrest-clearing/quorate/internal/broadcast"
 	"github.com/hillcrest-clearing/quorate/internal/config"
 	"github.com/hillcrest-clearing/quorate/internal/wait"
@@ -20,7 +23,7 @@ type upstream struct {
 	config.Upstream
 	// lastError is nil, or what has ended the last session, until another one makes the follower live.
 	lastError atomic.Pointer[string]
-	// timeoutShift doubles the timeout for an upstream that is too slow to transfer one frame in it. It belongs to runSessions.
+	// timeoutShift doubles the timeout for an upstream that is too slow to complete one fetch in it. It belongs to runSessions.
 	timeoutShift int
 }
 
@@ -30,6 +33,14 @@ type session struct {
 	upstream *upstream
 	ctx      context.Context
 	end      context.CancelCauseFunc
+}
+
+// confirmEpoch returns nil if a quorum of roster is live in its epoch during the call.
+func (s *session) confirmEpoch(roster *evidence.Roster) error {
+	var nonce attestation.Nonce
+	rand.Read(nonce[:])
+	_, err := s.fetchAttestation(s.ctx, roster, nonce)
+	return err
 }
 
 // errStorage marks a failure that is not the upstream's.
@@ -122,7 +133,8 @@ func (f *Follower) watchSession(current *session, refusal *atomic.Pointer[error]
 		wait.ForValue(timeout, state.changed)
 		cancel()
 	}
-	if current.ctx.Err() == nil && current.transferCount.Load() > 0 {
+	// An upstream that has answered no request for an attestation is silent, and not slow.
+	if current.ctx.Err() == nil && current.transferCount.Load() > 0 && refusal.Load() != nil {
 		target.timeoutShift = min(target.timeoutShift+1, maxTimeoutShift)
 	}
 	switch err := refusal.Load(); {
