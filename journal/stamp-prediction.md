@@ -16,5 +16,5 @@ Too late, and every voter waits. All figures are simulated time.
 | The previous relay's hidden locks paused the echoes. | One silent relay added 145 ms. | The first replacement is free: 96 ms. No step competes with a fresh link: 95 ms, and 68 to 81 ms over eight seeds with all changes. |
 
 A wrong guess: the p99 of 400 ms at three sites was not the predictor. Members that have just started hold their deliveries, and
-under load each survey takes 300 ms. Three phases were slow enough to start that they missed this. Once all members are current,
+under load each survey takes 300 ms. Three phases were slow enough to start that they missed this ([K142](bug-K142-load-at-a-cold-start-is-held.md)). Once all members are current,
 p50 / p99 are 61 / 78 ms, against 97 / 111 ms.

@@ -106,6 +106,18 @@ func TestExcludedLinksReleaseTheirCertificates(t *testing.T) {
 	node.requireRetainedBytes(0)
 }
 
+// A certificate without its block names no link. It stays until a block arrives after its expiry.
+func TestExpiredCertificatesWithoutABlockAreReleased(t *testing.T) {
+	node := newCertificateNode(t, 61)
+	node.startEngine()
+	node.floodCertificates(senderMember, 5)
+	node.floodCertificates(senderMember, 5)
+	head := node.deliver(node.signOpeningLink(floodLength, nil))
+	node.advanceTime(node.Limits.BlockLifetime)
+	node.sendBlock(senderMember, buildRepetition(head))
+	node.requireRetainedBytes(0)
+}
+
 func TestFloodEvictsNoBlockOfTheRelay(t *testing.T) {
 	node := newCertificateNode(t, 61)
 	node.rejoinEmptyGroup()

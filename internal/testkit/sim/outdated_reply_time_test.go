@@ -93,10 +93,10 @@ func measureOmittedLinks(t *testing.T, seed uint64, stallTime time.Duration) (be
 	return behindTime
 }
 
-// The member picks its peers at random, so only some seeds have enough faulty ones in a row.
+// The member picks its peers at random, so only about one seed in a hundred has enough faulty ones in a row.
 func TestOmittedMemberStaysLiveAfterOneLateHonestReply(t *testing.T) {
 	t.Parallel()
-	const seedCount, stallTime = 100, 4 * time.Second
+	const seedCount, stallTime = 1000, 4 * time.Second
 	var violation error
 	for seed := uint64(0); seed < seedCount && violation == nil; seed++ {
 		if behindTime := measureOmittedLinks(t, seed, 0); behindTime > 0 {
@@ -106,5 +106,5 @@ func TestOmittedMemberStaysLiveAfterOneLateHonestReply(t *testing.T) {
 			violation = fmt.Errorf("seed %d: the member is not current for %s, expected 0s", seed, behindTime)
 		}
 	}
-	knownbug.ReportRace(t, "F294", violation)
+	knownbug.ExpectFailure(t, "F294", violation)
 }

@@ -3,11 +3,13 @@
 package sim
 
 import (
+	"fmt"
 	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
 
+	"github.com/hillcrest-clearing/quorate/internal/testkit/knownbug"
 	"github.com/hillcrest-clearing/quorate/internal/testkit/testroster"
 )
 
@@ -28,22 +30,50 @@ func (g *largeGroup) measureLatencies(duration time.Duration) (latencies []time.
 	return latencies
 }
 
-func TestLatencyBetweenThreeSitesIsNearItsFloor(t *testing.T) {
+const (
+	siteDelay, siteSyncTime = 7500 * time.Microsecond, 3 * time.Millisecond
 	// A bulletin crosses between the sites six times, and waits for two syncs. Its link first waits one cycle for that of its parent.
-	const siteDelay, maxSyncTime = 7500 * time.Microsecond, 3 * time.Millisecond
-	const floor = 8*siteDelay + 3*maxSyncTime
+	siteLatencyFloor = 8*siteDelay + 3*siteSyncTime
+)
+
+// startThreeSites returns a group whose members can all publish.
+func startThreeSites(t *testing.T) *largeGroup {
+	t.Helper()
 	settings := settings{
-		roster: testroster.NewGroup(61).Roster, maxDelay: 500 * time.Microsecond, maxSyncTime: maxSyncTime, siteDelay: siteDelay,
+		roster: testroster.NewGroup(61).Roster, maxDelay: 500 * time.Microsecond, maxSyncTime: siteSyncTime, siteDelay: siteDelay,
 		maxSupplyLength: 1000, runsPeerLayer: true,
 	}
 	g := &largeGroup{simulation: newSimulation(settings, rand.New(rand.NewPCG(*firstSeed, 0)), nil), t: t}
 	g.senders, g.queuedCounts = g.hosts, make([]int, len(g.hosts))
 	g.startGroup()
-	g.waitUntilCurrent()
+	return g
+}
+
+// checkLatency returns an error if the p99 of 2 s of load is above limit.
+func (g *largeGroup) checkLatency(limit time.Duration) error {
 	latencies := g.measureLatencies(2 * time.Second)
-	p99 := latencies[len(latencies)*99/100]
-	t.Logf("p50 %s and p99 %s, with a floor of %s", latencies[len(latencies)/2], p99, floor)
-	if limit := floor * 4 / 3; p99 > limit || len(latencies) < 5000 {
-		t.Errorf("%d bulletins have a p99 of %s, expected at least 5000 and at most %s", len(latencies), p99, limit)
+	if len(latencies) < 5000 {
+		g.t.Fatalf("%d bulletins are stored, expected at least 5000", len(latencies))
 	}
+	p99 := latencies[len(latencies)*99/100]
+	g.t.Logf("p50 %s and p99 %s, with a floor of %s", latencies[len(latencies)/2], p99, siteLatencyFloor)
+	if p99 > limit {
+		return fmt.Errorf("the p99 is %s, expected at most %s", p99, limit)
+	}
+	return nil
+}
+
+func TestLatencyBetweenThreeSitesIsNearItsFloor(t *testing.T) {
+	g := startThreeSites(t)
+	g.waitUntilCurrent()
+	if err := g.checkLatency(siteLatencyFloor * 4 / 3); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestLoadAtAColdStartIsNotHeld(t *testing.T) {
+	t.Parallel()
+	// The three-phase protocol met this limit.
+	const limit = 116 * time.Millisecond
+	knownbug.ExpectFailure(t, "K142", startThreeSites(t).checkLatency(limit))
 }
