@@ -29,6 +29,8 @@ type Config struct {
 	HasSeals bool
 	// HasDeliveries lets a voter learn of a delivery.
 	HasDeliveries bool
+	// HasRivalDates lets an answer omit a lock for a time before the round of any conflicting certificate.
+	HasRivalDates bool
 	// IsUpgrade runs a three-phase epoch: a ready is its confirmation, and a seal is the start of the new binary.
 	IsUpgrade bool
 	// Mutation is zero for the protocol as designed.

@@ -226,6 +226,11 @@ func (r *rules) castReady(s *state, v *voter, link int, round uint8) {
 	v.readyVotes[link] |= newSet(round)
 	voteCount := r.countVoters(s, func(other *voter) bool { return other.readyVotes[link]&newSet(round) != 0 })
 	if voteCount >= r.quorumSize || voteCount == r.quorumSize-1 && r.Mutation == CountFewReadies {
+		for ancestor := range r.Parents {
+			if r.HasRivalDates && (r.chains[link] &^ s.delivered).containsIndex(ancestor) {
+				s.deliveryRounds[ancestor] = round
+			}
+		}
 		s.delivered |= r.chains[link]
 	}
 }
