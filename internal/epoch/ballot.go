@@ -72,8 +72,10 @@ func (c *Closer) advanceBallot() {
 func (c *Closer) startBallot(expiry evidence.Time, isInTime bool) {
 	c.ballot = ballot{expiry: expiry}
 	for sender := range c.senders {
-		c.senders[sender].proposed, c.senders[sender].isRequested = Chain{}, false
+		own := &c.senders[sender]
+		own.proposed, own.isRequested, own.proposerInventories = Chain{}, false, nil
 	}
+	c.requestMissingInventories()
 	status := &Status{Ballot: expiry}
 	if isInTime && c.canSign() {
 		status.Ticket = c.Lottery.DrawTicket(computeTerm(expiry))

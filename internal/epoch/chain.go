@@ -15,6 +15,8 @@ import (
 type Chain struct {
 	Head  evidence.Head
 	Locks []evidence.Delivery
+	// stored is set only by AddReadyLocks.
+	stored storedLocks
 }
 
 // attachLocks returns the chain from head through those of locks that are above it. It has no locks if those
@@ -111,7 +113,7 @@ func computeRound(roster *evidence.Roster, lock evidence.Delivery) evidence.Time
 // isOutranked compares two branches from the height at which they differ. A delivered link has a higher round than all its rivals.
 //
 // Only ready locks have no round. An echoed opening entry excludes the other branches of lower incarnations.
-// Two branches of one incarnation prove their sender faulty, and their digests decide.
+// Two branches of one incarnation prove their sender faulty, and their digests decide unless isForkedBy.
 func isOutranked(roster *evidence.Roster, branch, rival []evidence.Delivery) bool {
 	var rounds [2]evidence.Time
 	for index, locks := range [][]evidence.Delivery{branch, rival} {
@@ -129,10 +131,19 @@ func isOutranked(roster *evidence.Roster, branch, rival []evidence.Delivery) boo
 // AddReadyLocks merges links, the ready locks that an earlier release has stored with ancestors first, into chains.
 // The first release delivered a link on its ready certificate, so the other members may know a delivered link only as such a lock.
 func AddReadyLocks(roster *evidence.Roster, chains []Chain, links []*evidence.Link) {
-	branches := map[evidence.Digest][]evidence.Delivery{}
+	branches, hasChild := map[evidence.Digest][]evidence.Delivery{}, map[evidence.Digest]bool{}
 	for _, link := range links {
 		own, branch := &chains[link.Ready.Sender], append(slices.Clip(branches[link.Ready.Predecessor]), evidence.Delivery{Link: link})
-		branches[link.Ready.Digest] = branch
+		branches[link.Ready.Digest], hasChild[link.Ready.Predecessor] = branch, true
 		*own, _ = own.mergeChain(roster, attachLocks(roster, own.Head, branch))
+	}
+	for _, link := range links {
+		own := &chains[link.Ready.Sender]
+		if link.Ready.Height > own.Head.Height {
+			own.stored.digests = append(own.stored.digests, link.Ready.Digest)
+		}
+		if rival := attachLocks(roster, own.Head, branches[link.Ready.Digest]); !hasChild[link.Ready.Digest] && own.isForkedBy(roster, rival) {
+			own.stored.rivals = append(own.stored.rivals, rival.stripLocks())
+		}
 	}
 }

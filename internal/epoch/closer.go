@@ -47,7 +47,7 @@ type Config struct {
 	StoreLinks func(links []evidence.Delivery) bool
 	// GetPin returns the member's element of evidence.ClosingTerms.Pins, without blocking. It may be nil.
 	GetPin func() evidence.Digest
-	// SkippedPeers are the members whose links a recovery gives up.
+	// SkippedPeers are the members whose links a recovery or an upgrade gives up.
 	SkippedPeers []int
 	// ListMissingLinks returns the links of all epochs that the member lacks. If isBehind, those include all above its heads.
 	// IntersectLosses returns those that each of lists has. Only a recovery calls them.
@@ -205,6 +205,14 @@ func (c *Closer) Step(now Now, from int, message Message) {
 	case *LockReply:
 		if c.senders != nil {
 			c.mergeLocks(peer, message)
+		}
+	case *InventoryRequest:
+		if c.senders != nil {
+			c.supplyInventories(from, message)
+		}
+	case *InventoryReply:
+		if c.senders != nil {
+			c.addInventories(peer, message)
 		}
 	case *LossStatement:
 		c.addLossStatement(message)

@@ -63,6 +63,10 @@ func (d *messageDecoder) decodeMessage(from int, data []byte) (Message, error) {
 		message = &LockRequest{Tip: d.readTip(reader)}
 	case kindLockReply:
 		message = d.readLockReply(reader)
+	case kindInventoryRequest:
+		message = d.readInventoryRequest(reader)
+	case kindInventoryReply:
+		message = d.readInventoryReply(reader)
 	case kindStatus:
 		message = d.readStatus(from, reader)
 	case kindReportRequest:
@@ -84,7 +88,7 @@ func (d *messageDecoder) decodeMessage(from int, data []byte) (Message, error) {
 			reader.Failf("loss statement: %w", evidence.ErrInvalidSignature)
 		}
 	default:
-		reader.Failf("kind is %d, expected %d to %d", kind, kindLockRequest, kindCount-1)
+		reader.Failf("kind is %d, expected %d to %d", kind, kindInventoryRequest, kindCount-1)
 	}
 	if err := reader.Finish(); err != nil {
 		return nil, fmt.Errorf("decode %T: %w", message, err)

@@ -29,13 +29,19 @@ type senderLocks struct {
 	proposed Chain
 	// isRequested is true once the ballot's proposer has been asked for that.
 	isRequested bool
+	// stored is that of the seal.
+	stored storedLocks
+	forkState
 }
 
 // updateChains takes the locks of chains the first time, and later only their heads.
 func (c *Closer) updateChains(chains []Chain) {
 	if c.senders == nil {
 		for _, sealed := range chains {
-			c.senders = append(c.senders, senderLocks{Chain: sealed, sealed: sealed.stripLocks(), sealedHeight: sealed.getTip().Height})
+			c.senders = append(c.senders, senderLocks{
+				Chain: sealed, sealed: sealed.stripLocks(), sealedHeight: sealed.getTip().Height,
+				stored: sealed.stored, forkState: forkState{isForked: len(sealed.stored.rivals) > 0},
+			})
 		}
 		// The rejoin has restored the certificate of every commit that an earlier start may have signed.
 		c.lockedBallot = c.report.GetBallot()
@@ -50,6 +56,9 @@ func (c *Closer) updateChains(chains []Chain) {
 		}
 		own.Chain, own.sealed = own.advanceHead(stored.Head), own.sealed.advanceHead(stored.Head)
 		own.sealedHeight = min(max(own.sealedHeight, stored.Head.Height), own.sealed.getTip().Height)
+		for index, rival := range own.stored.rivals {
+			own.stored.rivals[index] = rival.advanceHead(stored.Head)
+		}
 	}
 }
 
@@ -120,9 +129,18 @@ func (c *Closer) mergeLocks(peer *peerState, reply *LockReply) {
 	if len(supplied.Locks) == 0 {
 		return
 	}
-	_, keptHeight := own.sealed.mergeChain(c.Roster, supplied)
-	own.Chain, _ = own.mergeChain(c.Roster, supplied)
-	own.sealedHeight, c.isEngineSynced = min(own.sealedHeight, keptHeight), false
+	if c.isEngineSynced = false; own.sealed.isForkedBy(c.Roster, supplied) {
+		own.isForked = true
+	} else {
+		_, keptHeight := own.sealed.mergeChain(c.Roster, supplied)
+		own.sealedHeight = min(own.sealedHeight, keptHeight)
+	}
+	if own.isForkedBy(c.Roster, supplied) {
+		own.isForked = true
+		c.chooseBranch(sender, supplied)
+	} else {
+		own.Chain, _ = own.mergeChain(c.Roster, supplied)
+	}
 	if peer.proposal != nil && peer == c.findProposer() && supplied.hasPosition(peer.proposal.Terms.Heads[sender]) {
 		own.proposed = supplied
 	}
@@ -148,7 +166,10 @@ func (c *Closer) acceptsHeads(proposer int, heads []evidence.Position) bool {
 			own.isRequested = true
 			c.sendMessage(proposer, &LockRequest{Tip: Tip{Sender: sender, Digest: head.Digest}})
 		}
-		isAccepted = isAccepted && isHeld && head.Height >= own.sealedHeight && held.hasPosition(own.sealed.getPosition(own.sealedHeight))
+		isAccepted = isHeld && c.coversLocks(proposer, sender, own.sealed, own.sealedHeight, held, head) && isAccepted
+		for _, rival := range own.stored.rivals {
+			isAccepted = isHeld && c.coversLocks(proposer, sender, rival, rival.getTip().Height, held, head) && isAccepted
+		}
 	}
 	return isAccepted
 }

@@ -8,7 +8,9 @@ import (
 
 // The first bytes of this package's messages.
 const (
-	kindLockRequest = 94 + iota
+	kindInventoryRequest = 92 + iota
+	kindInventoryReply
+	kindLockRequest
 	kindLockReply
 	kindStatus
 	kindReportRequest
@@ -21,7 +23,7 @@ const (
 )
 
 // IsOwnKind reports whether a Decoder takes the messages that start with kind.
-func IsOwnKind(kind wire.Kind) bool { return kind >= kindLockRequest && kind < kindCount }
+func IsOwnKind(kind wire.Kind) bool { return kind >= kindInventoryRequest && kind < kindCount }
 
 // Message is a pointer to one of this package's message types. It is immutable.
 type Message interface {

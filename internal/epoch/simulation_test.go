@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/hillcrest-clearing/quorate/evidence"
+	"github.com/hillcrest-clearing/quorate/internal/broadcast/chain"
 	"github.com/hillcrest-clearing/quorate/internal/broadcast/election"
 	"github.com/hillcrest-clearing/quorate/internal/testkit/testroster"
 )
@@ -122,7 +123,11 @@ func (s *simulation) hasFaults() bool { return s.now < s.faultsEndAt }
 
 func (s *simulation) listChains(locks []evidence.Delivery) []Chain {
 	chains := make([]Chain, s.epoch.GetMemberCount())
-	chains[0].Locks = locks
+	if s.epoch.IsTwoPhase() {
+		chains[0].Locks = locks
+	} else {
+		AddReadyLocks(s.epoch.Roster, chains, chain.UnwrapLinks(locks))
+	}
 	return chains
 }
 
@@ -384,7 +389,7 @@ func FuzzDecode(f *testing.F) {
 	terms := &evidence.ClosingTerms{Successor: report.Successor.Roster.GetDigest(), Heads: make([]evidence.Position, 4)}
 	for _, message := range []Message{
 		&Status{Heights: make([]uint64, 4)}, &ReportRequest{}, &report, &Answer{Report: &report}, &Vote{},
-		&LockRequest{}, &LockReply{Locks: extendLocks(first.Group, nil, 1)},
+		&InventoryRequest{}, &InventoryReply{}, &LockRequest{}, &LockReply{Locks: extendLocks(first.Group, nil, 1)},
 		&Proposal{Report: Report{Successor: report.Successor, Terms: terms}},
 	} {
 		f.Add(message.Append(nil))

@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
 	"time"
 
@@ -43,6 +44,8 @@ type closerDriver struct {
 	hasFailed bool
 	// readyLocks are those of a three-phase epoch, until the closer has them.
 	readyLocks []*evidence.Link
+	// awaitedMembers is the last logged result of the closer's ListAwaitedMembers.
+	awaitedMembers []int
 }
 
 func newCloserDriver(node *Node, part *history.Part) *closerDriver {
@@ -231,5 +234,20 @@ func (d *closerDriver) runTick() (isStored bool) {
 		}
 		closer.SetRecoveryNeed(now, needsRecovery)
 		closer.Tick(now, chains)
+		d.logAwaitedMembers(closer.ListAwaitedMembers())
 	})
+}
+
+func (d *closerDriver) logAwaitedMembers(members []int) {
+	if slices.Equal(members, d.awaitedMembers) {
+		return
+	}
+	var names []string
+	for _, member := range members {
+		names = append(names, d.node.roster.Members[member].Name)
+	}
+	if d.awaitedMembers = members; names != nil {
+		d.node.logger.Warn("a faulty sender has signed conflicting ready entries: if the upgrade does not end, "+
+			"start these members, or name them in restore_without", "members", names)
+	}
 }

@@ -2,7 +2,6 @@ package node
 
 import (
 	"bytes"
-	"fmt"
 	"os"
 	"slices"
 	"strings"
@@ -13,12 +12,11 @@ import (
 	"github.com/hillcrest-clearing/quorate/internal/config"
 	"github.com/hillcrest-clearing/quorate/internal/durable"
 	"github.com/hillcrest-clearing/quorate/internal/store"
-	"github.com/hillcrest-clearing/quorate/internal/testkit/knownbug"
 	"github.com/hillcrest-clearing/quorate/internal/testkit/testroster"
 )
 
 // The sender, member 2, signed two ready entries for one batch. With its vote and that of member 0, the absent member has
-// delivered one of them under the first release. Member 1 has locked the other. The disks do not show which one was delivered.
+// delivered one of them under the first release. Member 1 has locked the other. The three wait for the absent one.
 func TestUpgradeKeepsTheDeliveredOneOfTwoReadyEntries(t *testing.T) {
 	t.Parallel()
 	const sender = 2
@@ -33,16 +31,16 @@ func TestUpgradeKeepsTheDeliveredOneOfTwoReadyEntries(t *testing.T) {
 	if bytes.Compare(links[0].Ready.Digest[:], links[1].Ready.Digest[:]) > 0 {
 		slices.Reverse(links)
 	}
-	c.hosts = c.hosts[:lateMember]
-	for member, host := range c.hosts {
+	for member, host := range c.hosts[:lateMember] {
 		c.startWithWrite(host, store.Write{Deliveries: opening, Locks: durable.Locks{Links: []*evidence.Link{links[min(member, 1)]}}})
 	}
+	time.Sleep(5 * time.Second) // A quorum that does not wait for the absent member closes within this time.
+	delivered := evidence.Delivery{Link: links[0], Certificate: c.Certify(now, links[0].Ready)}
+	c.startWithWrite(c.hosts[lateMember], store.Write{Deliveries: append(slices.Clip(opening), delivered)})
 	c.waitForEpoch(2, c.hosts...)
-	var violation error
 	if actual, expected := c.hosts[0].GetRosterFile().PreviousClosing.Heads[sender], links[0].GetHead().Position; actual != expected {
-		violation = fmt.Errorf("the closing has the head %v, expected the delivered link %v", actual, expected)
+		t.Errorf("the closing has the head %v, expected the delivered link %v", actual, expected)
 	}
-	knownbug.ExpectFailure(t, "K140", violation)
 }
 
 func TestGroupThatCannotCloseItsEpochIsRefusedOnlyForAnUpgrade(t *testing.T) {

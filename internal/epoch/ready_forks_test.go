@@ -1,0 +1,134 @@
+package epoch
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/hillcrest-clearing/quorate/evidence"
+	"github.com/hillcrest-clearing/quorate/internal/testkit/testroster"
+)
+
+// forkSimulation has a sender 0 that has signed two links at height 2. Each branch has a further link.
+type forkSimulation struct {
+	*simulation
+	// branches has the locks for each character of a layout.
+	branches map[rune][]evidence.Delivery
+}
+
+// newForkSimulation has one member for each character of layout: a or b holds the first link of that branch, A or B both links,
+// x both branches, and 0 neither. The member of - is absent. The seed decides which branch has the lower digest.
+func newForkSimulation(t *testing.T, seed int, layout string) forkSimulation {
+	t.Helper()
+	group := testroster.NewThreePhaseGroup(len(layout))
+	s := forkSimulation{simulation: newSimulationOf(t, seed, testroster.Epoch{Group: group, File: group.NewRosterFile()}, 0)}
+	opening := extendLocks(group, nil, 1)
+	first := extendLocks(group, extendLocks(group, opening, evidence.Time(2+seed%2)), 4)
+	second := extendLocks(group, extendLocks(group, opening, evidence.Time(3-seed%2)), 4)
+	s.branches = map[rune][]evidence.Delivery{
+		'0': opening, 'a': first[:2], 'A': first, 'b': second[:2], 'B': second, 'x': slices.Concat(first[:2], second[1:2]),
+	}
+	for member, character := range layout {
+		s.processes[member].locks = s.branches[character]
+	}
+	s.processes = slices.DeleteFunc(s.processes, func(p *process) bool { return p.locks == nil })
+	return s
+}
+
+func (s forkSimulation) requireBranch(layout string, expected rune) {
+	s.t.Helper()
+	if s.runUntilDecided(s.now + 30*time.Second); !(Chain{Locks: s.branches[expected]}).hasPosition(s.decidedTerms.Heads[0]) ||
+		s.decidedTerms.Heads[0].Height < 2 {
+		s.t.Errorf("%s: the closing has the head %v, expected one of branch %c", layout, s.decidedTerms.Heads[0], expected)
+	}
+}
+
+// An absent member may have delivered a. The other branch is refuted, whether liars or honest members show it.
+func TestUpgradeKeepsTheOnlyReadyEntryThatMayBeDelivered(t *testing.T) {
+	t.Parallel()
+	for _, layout := range []string{"Baa-", "BBaaAA-", "B0aa0B-", "-Baa00-", "-xaa00-", "BBBaa00A0-"} {
+		for seed := range *seedCount {
+			newForkSimulation(t, seed, layout).requireBranch(layout, 'A')
+		}
+	}
+}
+
+func TestUndecidedForkAwaitsTheAbsentMemberUnlessItIsSkipped(t *testing.T) {
+	t.Parallel()
+	for _, layout := range []string{"bab-", "-aaBB0-", "axx-", "baaabb-"} {
+		for seed := range 2 {
+			s, absent := newForkSimulation(t, seed, layout), []int{len(layout) - 1}
+			for s.now < 15*time.Second {
+				s.runTick()
+			}
+			if awaited := s.processes[1].ListAwaitedMembers(); s.decidedTerms != nil || !slices.Equal(awaited, absent) {
+				t.Fatalf("%s: the terms are %v and %v is awaited, expected no terms and %v", layout, s.decidedTerms, awaited, absent)
+			}
+			for _, p := range s.processes {
+				p.SkippedPeers = absent
+			}
+			s.runUntilDecided(s.now + 15*time.Second)
+		}
+	}
+}
+
+func TestForkIsDecidedOnceAllButItsSenderAnswer(t *testing.T) {
+	t.Parallel()
+	for _, layout := range []string{"-abx", "-aaABBb", "-xxxxxx"} {
+		for seed := range *seedCount {
+			newForkSimulation(t, seed, layout).runUntilDecided(30 * time.Second)
+		}
+	}
+}
+
+func (s forkSimulation) signEmptyInventory(member int) *Inventory {
+	inventory := &Inventory{Member: member}
+	inventory.Signature = s.epoch.NodeKeys[member].Sign(inventory.buildCheck(s.epoch.Roster, 0).Message)
+	return inventory
+}
+
+// Members 0 to 2 are liars, and cast no vote. They show ever new rivals, and deny a to all but its holders, or to nobody.
+// No two honest members have conflicting locks.
+func TestLiarsCannotStopTheUpgradeWithRivalsOfTheirOwn(t *testing.T) {
+	t.Parallel()
+	for _, layout := range []string{"---a000000", "---aa00000", "---aAa0000", "---aaaA000", "---aaaaaaa"} {
+		for seed := range *seedCount / 4 {
+			s := newForkSimulation(t, seed, layout)
+			denial := &InventoryReply{Inventories: []*Inventory{s.signEmptyInventory(1), s.signEmptyInventory(2)}}
+			for round := evidence.Time(10); s.decidedTerms == nil; round++ {
+				if s.now > 30*time.Second {
+					t.Fatalf("%s, seed %d: no decision after %s", layout, seed, s.now)
+				}
+				rival := &LockReply{Locks: extendLocks(s.epoch.Group, s.branches['0'], round)}
+				for range 10 {
+					s.runTick()
+					for _, p := range s.processes {
+						if p.Step(s.getNow(), 1, rival); seed%3 > 0 && layout[p.member] == '0' {
+							p.Step(s.getNow(), 1, denial)
+						}
+						s.finishInput(p)
+					}
+				}
+			}
+			if layout[6] != '0' { // With the liars, the holders are a quorum.
+				s.requireBranch(layout, 'A')
+			}
+		}
+	}
+}
+
+func TestDecoderRefusesForgedAndRepeatedInventories(t *testing.T) {
+	s := newForkSimulation(t, 0, "0000")
+	valid, changed := s.signEmptyInventory(1), s.signEmptyInventory(2)
+	changed.Height++
+	for name, reply := range map[string]InventoryReply{
+		"":                  {Inventories: []*Inventory{valid}},
+		"a repeated member": {Inventories: []*Inventory{valid, valid}},
+		"another height":    {Inventories: []*Inventory{valid, changed}},
+		"another sender":    {InventoryRequest{Sender: 3}, []*Inventory{valid}},
+	} {
+		if _, err := s.decoder.Decode(1, reply.Append(nil)); (err == nil) != (name == "") {
+			t.Errorf("the reply with %q has the error %v", name, err)
+		}
+	}
+}
