@@ -142,7 +142,8 @@ func AddReadyLocks(roster *evidence.Roster, chains []Chain, links []*evidence.Li
 		if link.Ready.Height > own.Head.Height {
 			own.stored.digests = append(own.stored.digests, link.Ready.Digest)
 		}
-		if rival := attachLocks(roster, own.Head, branches[link.Ready.Digest]); !hasChild[link.Ready.Digest] && own.isForkedBy(roster, rival) {
+		rival := attachLocks(roster, own.Head, branches[link.Ready.Digest])
+		if !hasChild[link.Ready.Digest] && own.isForkedBy(roster, rival) {
 			own.stored.rivals = append(own.stored.rivals, rival.stripLocks())
 		}
 	}

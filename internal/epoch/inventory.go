@@ -69,7 +69,9 @@ func (d *messageDecoder) readInventoryReply(reader *codec.Reader) *InventoryRepl
 	roster, reply := d.file.Roster, &InventoryReply{InventoryRequest: *d.readInventoryRequest(reader)}
 	reply.Inventories = codec.ReadList(reader, "inventory", roster.GetMemberCount(), func() *Inventory {
 		inventory := &Inventory{Member: roster.ReadMember(reader), Height: reader.ReadUint64()}
-		inventory.Digests = codec.ReadList(reader, "digest", maxInventoryLength, func() evidence.Digest { return evidence.ReadDigest(reader) })
+		inventory.Digests = codec.ReadList(reader, "digest", maxInventoryLength, func() evidence.Digest {
+			return evidence.ReadDigest(reader)
+		})
 		reader.ReadInto(inventory.Signature[:])
 		return inventory
 	})

@@ -80,7 +80,8 @@ func (c *Closer) isRefuted(sender int, lock evidence.Position, inventories inven
 			lackingCount++
 		}
 	}
-	return lackingCount >= len(c.peers)-c.Roster.GetQuorumSize()+c.Roster.GetFaultBound() || c.listUnheardMembers(sender, inventories) == nil
+	return lackingCount >= len(c.peers)-c.Roster.GetQuorumSize()+c.Roster.GetFaultBound() ||
+		c.listUnheardMembers(sender, inventories) == nil
 }
 
 // chooseBranch replaces the merged chain of sender by rival, which forks from it, if only the former is refuted.
