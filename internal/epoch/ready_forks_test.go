@@ -6,7 +6,9 @@ import (
 	"time"
 
 	"github.com/hillcrest-clearing/quorate/evidence"
+	"github.com/hillcrest-clearing/quorate/internal/broadcast/election"
 	"github.com/hillcrest-clearing/quorate/internal/testkit/testroster"
+	"github.com/hillcrest-clearing/quorate/internal/wire"
 )
 
 // forkSimulation has a sender 0 that has signed two links at height 2. Each branch has a further link.
@@ -87,30 +89,46 @@ func (s forkSimulation) signEmptyInventory(member int) *Inventory {
 	return inventory
 }
 
+// ticketlessLottery is that of a member that never proposes.
+type ticketlessLottery struct{ election.Lottery }
+
+func (ticketlessLottery) DrawTicket(uint64) *wire.Ticket { return nil }
+
+// runWithRivals gives all members new rivals, and denial to those without a lock. It reports whether they decide within 30 s.
+func (s forkSimulation) runWithRivals(layout string, denial *InventoryReply) bool {
+	for round := evidence.Time(10); s.decidedTerms == nil && s.now < 30*time.Second; round++ {
+		rival := &LockReply{Locks: extendLocks(s.epoch.Group, s.branches['0'], round)}
+		for range 10 {
+			s.runTick()
+			for _, p := range s.processes {
+				if p.Step(s.getNow(), 1, rival); layout[p.member] == '0' {
+					p.Step(s.getNow(), 1, denial)
+				}
+				s.finishInput(p)
+			}
+		}
+	}
+	return s.decidedTerms != nil
+}
+
 // Members 0 to 2 are liars, and cast no vote. They show ever new rivals, and deny a to all but its holders, or to nobody.
-// No two honest members have conflicting locks.
+// No two honest members have conflicting locks. The holders do not propose: with several such senders, no member holds all locks.
 func TestLiarsCannotStopTheUpgradeWithRivalsOfTheirOwn(t *testing.T) {
 	t.Parallel()
-	for _, layout := range []string{"---a000000", "---aa00000", "---aAa0000", "---aaaA000", "---aaaaaaa"} {
+	for _, layout := range []string{"---a000000", "---aa00000", "---aAa0000", "---aaaA000", "---aaaaaa0"} {
 		for seed := range *seedCount / 4 {
 			s := newForkSimulation(t, seed, layout)
-			denial := &InventoryReply{Inventories: []*Inventory{s.signEmptyInventory(1), s.signEmptyInventory(2)}}
-			for round := evidence.Time(10); s.decidedTerms == nil; round++ {
-				if s.now > 30*time.Second {
-					t.Fatalf("%s, seed %d: no decision after %s", layout, seed, s.now)
-				}
-				rival := &LockReply{Locks: extendLocks(s.epoch.Group, s.branches['0'], round)}
-				for range 10 {
-					s.runTick()
-					for _, p := range s.processes {
-						if p.Step(s.getNow(), 1, rival); seed%3 > 0 && layout[p.member] == '0' {
-							p.Step(s.getNow(), 1, denial)
-						}
-						s.finishInput(p)
-					}
+			for _, p := range s.processes {
+				if layout[p.member] != '0' {
+					p.Lottery = ticketlessLottery{p.Lottery}
 				}
 			}
-			if layout[6] != '0' { // With the liars, the holders are a quorum.
+			// Once member 2 has answered too, no honest member can have delivered a link, and either branch is correct.
+			denial := &InventoryReply{Inventories: []*Inventory{s.signEmptyInventory(1), s.signEmptyInventory(2)}[:seed%3]}
+			if !s.runWithRivals(layout, denial) {
+				t.Fatalf("%s, seed %d: no decision after %s", layout, seed, s.now)
+			}
+			if layout[6] != '0' && len(denial.Inventories) < 2 { // With members 0 to 2, the holders are a quorum.
 				s.requireBranch(layout, 'A')
 			}
 		}
