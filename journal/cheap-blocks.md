@@ -40,8 +40,9 @@ In a cycle with a node later than 15 ms, that node has waited for its sync in ha
 | A sender submits up to three small batches in a cycle at once | At 500/s: p50 22.0 against 23.6, and intervals 1.9 narrower. At 3,000/s, ten runs: between 3.9 better and 6.4 worse, better in six; intervals about 1.2 narrower | while cycles are under 10 ms |
 | Every batch leaves at once | 33.9, 30.2, 28.8 against 34.7, 29.9, 30.0. The further signatures lengthen the cycle by 0.3 | no |
 | A `timerfd` wakes the engine at its deadline | 7 nodes, 1,000/s, memory file system, a shared host: 9.1 against 10.6. With 61 nodes the sync hides the wait | yes |
-| The caller writes up to 12 copies, with any number of processors | At 100/s: 18.3 and 16.7 against 19.0 and 18.5. At 3,000/s: 34.3, 30.4, 29.3 against 34.7, 29.9, 30.0 | yes |
+| The caller writes up to 12 copies, with any number of processors | At 100/s: 18.3 and 16.7 against 19.0 and 18.5. At 3,000/s: 34.3, 30.4, 29.3 against 34.7, 29.9, 30.0, and 35.3 against 32.8 with the kept changes. The last node syncs 0.3 to 1.4 later | no: it delays the slowest node under load |
 | No scrub, as a bound on its cost | p99 57, 43, 48, 48 against 59, 52, 54, 59. It takes 10 ms of each second in one step | no: it finds damage |
+| The scrub in ten steps of 1 ms | One run: 35.3 / 63 against 35.1 / 75. Three on a starved host had a worse p50 | no: unproven |
 | The relay verifies votes on the goroutine that read the last one | Under 0.1 in a cycle | no |
 | A voter starts the write for a block's certificate before it verifies the fresh links | 0.1 to 0.3 in a cycle; no visible gain in latency | no |
 | `GOMAXPROCS` 2 | 35.6, 30.1, 29.6 against 34.7, 29.9, 30.0 | no |

@@ -15,6 +15,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/sync/semaphore"
 
@@ -83,6 +84,7 @@ type Network struct {
 	queuedBytes                    atomic.Int64
 	receiveBudget                  *receiveBudget
 	logLimiter, directWriteLimiter ratelimit.Limiter
+	directWriteBurst               time.Duration
 	dialSlots                      *semaphore.Weighted
 	// serviceState holds a ServiceState.
 	serviceState atomic.Uint32
@@ -127,8 +129,8 @@ func listenWithLimits(config Config, limits limits) (*Network, error) {
 	}
 	network := &Network{
 		config: config, limits: limits, listener: listener, authenticator: authenticator,
-		receiveBudget: newReceiveBudget(limits),
-		dialSlots:     semaphore.NewWeighted(int64(limits.dialSlotCount)),
+		receiveBudget: newReceiveBudget(limits), directWriteBurst: computeDirectWriteBurst(),
+		dialSlots: semaphore.NewWeighted(int64(limits.dialSlotCount)),
 	}
 	for index := range config.Roster.Members {
 		network.peers = append(network.peers, newPeer(network, index))

@@ -1,6 +1,9 @@
 package transport
 
-import "time"
+import (
+	"runtime"
+	"time"
+)
 
 const (
 	// maxRecordSize is the plaintext size limit of a TLS record.
@@ -9,11 +12,19 @@ const (
 	maxBufferedSize = 128 << 10
 	// maxFlushSize bounds the plaintext of those records. The rest is for their overhead and for TLS's own records.
 	maxFlushSize = maxBufferedSize - maxRecordSize
-	// Writes on callers' goroutines are limited to one in each directWriteInterval, which is several times their duration.
-	// The burst covers the copies of a forwarder: waking a thread takes longer than writing one. See journal/cheap-blocks.md.
+	// directWriteInterval is the least time between two writes on a caller's goroutine. It is several times their
+	// duration, so the copies of a message to many peers are written in parallel. See journal/peer-path.md.
 	directWriteInterval = 500 * time.Microsecond
-	directWriteBurst    = 12 * directWriteInterval
 )
+
+// computeDirectWriteBurst lets the caller write all copies of a message itself if two processors leave none for further writers.
+func computeDirectWriteBurst() time.Duration {
+	const copyCount = 12
+	if runtime.GOMAXPROCS(0) <= 2 {
+		return copyCount * directWriteInterval
+	}
+	return directWriteInterval
+}
 
 // sendMessage queues message, and reports whether it is within the queue's bounds. It never blocks.
 func (c *connection) sendMessage(message []byte) bool {
@@ -36,7 +47,7 @@ func (c *connection) startWriting(isSerial bool) {
 func (c *connection) tryWriteBatch(isSerial bool) bool {
 	network := c.peer.network
 	if c.batch.getSizeBound() > maxFlushSize ||
-		!isSerial && !network.directWriteLimiter.TryCharge(directWriteInterval, directWriteBurst) {
+		!isSerial && !network.directWriteLimiter.TryCharge(directWriteInterval, network.directWriteBurst) {
 		return false
 	}
 	if err := c.encryptBatch(); err != nil {
