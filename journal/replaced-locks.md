@@ -21,4 +21,10 @@ The model of progress has one height, where a lock that is not young has always 
 
 **Not built.** A reset of only the backoff would make all members push a window to all peers about once a second, for as long as the sender continues.
 
-**Not measured.** A voter answers one finisher with 125 kB/s, so chains of a megabyte can still cause seconds of refusals. So can many such senders, since a finisher serves one at a time.
+**Large chains.** At first a voter answered one finisher with 125 kB/s. In the simulator, with the budgets for peers, `root` with a chain of 768 KiB and one replacement in 200 ms
+then kept the relay of four members from being current for 5 s of 7.5 (512 KiB in 150 ms: 2 s). A cap of 750 ms on the pause between two answers left 0.2 s, and would have let 20 faulty finishers draw over 50 MB/s.
+Now all finishers share 31 MB/s, or an eighth of a slow link. `TestMembersStayCurrentWhileSendersReplaceTheirLocks` has no refusal for the seeds 0 to 7.
+
+**Wrong guess.** A finisher serves one sender at a time, but 4 such senders of 13 members and 8 of 25 caused no refusal.
+
+**Not measured.** Large chains at over 25 members, where all voters answer one finisher at once, and on slow links.

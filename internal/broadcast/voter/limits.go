@@ -19,12 +19,12 @@ const (
 	restampBurst = 4
 	// rivalByteTime is the time in which a sender's budget earns one byte of the locks that are sent to its proposers.
 	rivalByteTime = 8 * time.Microsecond
+	// finisherByteTime replaces it for the finishers, which share it. They get at most one byte in finisherLinkDivisor of a slow link.
+	finisherByteTime, finisherLinkDivisor = 32 * time.Nanosecond, 8
 )
 
 type senderLimits struct {
 	byteRate, openingRate, restampRate, rivalRate ratelimit.Bucket
-	// finisherRate replaces rivalRate for the locks of any sender that this member gets without a privilege.
-	finisherRate ratelimit.Bucket
 	// restampRate is charged for the links up to restampedHeight.
 	restampedHeight uint64
 	// Until claimedUntil, the group's relay is not privileged while claimedHeight, which the sender has proposed itself, is undelivered.
@@ -115,12 +115,13 @@ func isAcceptedAfter(batch *evidence.Batch, latest evidence.Time) (isAfter bool)
 // a conflict of certificates. Otherwise it is more likely ahead of this member.
 // rivals stays within wire.MaxSupplyBytes, unless it has only one chain.
 func (v *Voter) appendRivals(rivals []evidence.Delivery, block *wire.Block, sender int) []evidence.Delivery {
-	member, stream, rate := v.state.member, v.state.streams[sender], &v.limits[sender].rivalRate
-	isOwed := v.isPrivileged(block.Header.Relay, stream)
-	if !isOwed {
-		isOwed, rate = stream.contestedHeight > stream.delivered.Height, &v.limits[block.Header.Relay].finisherRate
+	member, stream, proposer := v.state.member, v.state.streams[sender], block.Header.Relay
+	now, isPrivileged := member.Now.Counter, v.isPrivileged(proposer, stream)
+	isOwed := v.limits[sender].rivalRate.GetDebt(now) == 0
+	if !isPrivileged {
+		isOwed = stream.contestedHeight > stream.delivered.Height && v.finisherRates.GetDebt(now, proposer) == 0
 	}
-	if block.Header.Relay == member.Self || !isOwed || rate.GetDebt(member.Now.Counter) > 0 {
+	if proposer == member.Self || !isOwed {
 		return rivals
 	}
 	index := findBlockingLock(stream, block)
@@ -131,7 +132,12 @@ func (v *Voter) appendRivals(rivals []evidence.Delivery, block *wire.Block, send
 	if len(rivals) > 0 && estimateSupplySize(rivals)+estimateSupplySize(locks) > wire.MaxSupplyBytes {
 		return rivals
 	}
-	rate.Charge(member.Now.Counter, member.Timing.MinCycleTime+rivalByteTime*time.Duration(chain.SumPayloadSizes(chain.UnwrapLinks(locks))))
+	if size := time.Duration(chain.SumPayloadSizes(chain.UnwrapLinks(locks))); isPrivileged {
+		v.limits[sender].rivalRate.Charge(now, member.Timing.MinCycleTime+size*rivalByteTime)
+	} else {
+		byteTime := max(finisherByteTime, finisherLinkDivisor*member.GetLinks().ByteTime)
+		v.finisherRates.Charge(now, proposer, member.Timing.MinCycleTime+size*byteTime)
+	}
 	return append(rivals, locks...)
 }
 

@@ -7,6 +7,7 @@ import (
 	"github.com/hillcrest-clearing/quorate/evidence"
 	"github.com/hillcrest-clearing/quorate/internal/broadcast/chain"
 	"github.com/hillcrest-clearing/quorate/internal/broadcast/local"
+	"github.com/hillcrest-clearing/quorate/internal/ratelimit"
 	"github.com/hillcrest-clearing/quorate/internal/wire"
 )
 
@@ -26,6 +27,8 @@ type Voter struct {
 	ports Ports
 	// limits is indexed by sender.
 	limits []senderLimits
+	// finisherRates pays for the locks of any sender that a peer gets without a privilege.
+	finisherRates *ratelimit.FairShare
 	// pending are the votes that wait for a sync or for their round, oldest first.
 	pending  []*pendingVote
 	deadline time.Duration
@@ -48,7 +51,10 @@ type pendingVote struct {
 
 // NewVoter returns a Voter without pending votes.
 func NewVoter(state *State, ports Ports) *Voter {
-	return &Voter{state: state, ports: ports, limits: make([]senderLimits, len(state.streams)), deadline: local.Never}
+	return &Voter{
+		state: state, ports: ports, limits: make([]senderLimits, len(state.streams)),
+		finisherRates: ratelimit.NewFairShare(len(state.streams), 1, 1), deadline: local.Never,
+	}
 }
 
 // CanVote reports whether the member may vote on a block of round, now or once that has begun. Every
