@@ -17,9 +17,9 @@ const (
 	proposerIndex = 0
 	// maxRound bounds the rounds of a normalized state.
 	maxRound = 15
-	// relayTimeout is in ticks. It must exceed one attempt, which takes up to 3 ticks.
-	relayTimeout     = 4
-	finishingTimeout = 2 * relayTimeout
+	// stepTimeout is in ticks, and has no backoff. It must exceed one attempt, which takes up to 3 ticks.
+	stepTimeout      = 4
+	finishingTimeout = 2 * stepTimeout
 )
 
 // Unbounded is the result of MeasureStall for a stall without end.
@@ -30,21 +30,25 @@ type Mutation string
 
 // The mutations.
 const (
-	KeepYoungLocks       Mutation = "an unprivileged proposer's certificate replaces no young lock"
-	SkipReplacementPause Mutation = "a privileged proposer gets an echo directly after a replacement"
-	PauseEqually         Mutation = "the pause after a replacement lasts for the finishing timeout"
-	ResetAgeOnRecertify  Mutation = "a higher round of the same link makes its lock young"
-	RepeatYoungLocks     Mutation = "every member is privileged to repeat an echo"
-	PublishSenderVotes   Mutation = "other members see the votes on a block of the sender that has no certificate"
-	RetrySlowly          Mutation = "a rejected proposer waits for the finishing timeout"
-	IgnoreRejections     Mutation = "the proposer does not adopt the certificate of a rejection"
+	KeepYoungLocks        Mutation = "an unprivileged proposer's certificate replaces no young lock"
+	SkipReplacementPause  Mutation = "a privileged proposer gets an echo directly after a replacement"
+	PauseEqually          Mutation = "the pause after a replacement lasts for the finishing timeout"
+	ResetAgeOnRecertify   Mutation = "a higher round of the same link makes its lock young"
+	RepeatYoungLocks      Mutation = "every member is privileged to repeat an echo"
+	PublishSenderVotes    Mutation = "other members see the votes on a block of the sender that has no certificate"
+	RetrySlowly           Mutation = "a rejected sender waits for the finishing timeout"
+	ForgetFinishers       Mutation = "a voter does not push the rival of a young lock to the finisher that it has rejected"
+	IgnoreOutrankedRivals Mutation = "a complete answer has a lock although a rival has a round after the request"
+	PauseOldLocks         Mutation = "the pause after the replacement of a descendant applies to a lock that is not young"
+	IgnoreRejections      Mutation = "the proposer does not adopt the certificate of a rejection"
 )
 
 // Config describes the adversary.
 type Config struct {
 	// IsSenderHonest makes the proposer the sender, whose block has ended the relay's privilege. The stall ends
 	// with a delivery. Otherwise the adversary is privileged, the proposer finishes link 0, and the stall
-	// also ends when that lock is replaced: a complete answer waits for no more.
+	// also ends when that lock is replaced, or meets a rival of a round after the request: a complete answer waits for no more.
+	// That proposer is a finisher, which waits for finishingTimeout after a failure.
 	IsSenderHonest bool
 	// Certificates has the link of each initial certificate, from round 1 on. Any voter may have locked any of them.
 	Certificates []uint8
@@ -58,9 +62,11 @@ type voter struct {
 	lock certificate
 	// age counts the ticks since the link was locked, up to finishingTimeout.
 	age uint8
-	// hasReplaced reports whether the lock replaced another.
-	hasReplaced bool
-	echoRounds  [linkCount]uint8
+	// hasReplaced reports whether any lock has replaced another, and isPaused whether this one was a further replacement.
+	hasReplaced, isPaused bool
+	// hasRejectedFinisher reports whether the finisher has been rejected because this lock was young.
+	hasRejectedFinisher bool
+	echoRounds          [linkCount]uint8
 }
 
 type phase uint8
@@ -78,23 +84,34 @@ type state struct {
 	phase     phase
 	// item is the link and round of the honest block in flight. carried is the certificate in that block or in its rejection.
 	item, carried certificate
-	lastRound     uint8
+	// The rounds up to requestRound precede the request for a complete answer.
+	lastRound, requestRound uint8
 	// backoff counts the ticks until the next attempt.
 	backoff    uint8
 	isFinished bool
 	// hasByzantineEcho reports whether the Byzantine member echoes the honest block in flight.
 	hasByzantineEcho bool
+	// hasReplacedDescendant reports whether the voters are paused by a greater height when the honest block arrives.
+	hasReplacedDescendant bool
 }
 
 func (c *Config) adoptCertificate(s *state, index int, adopted certificate, isPrivileged bool) {
 	v := &s.voters[index]
+	isFinisher := index == proposerIndex && !c.IsSenderHonest
 	switch {
 	case adopted.round <= v.lock.round:
+		isLateRival := adopted.link != v.lock.link && adopted.round > s.requestRound
+		s.isFinished = s.isFinished || isFinisher && isLateRival && c.Mutation != IgnoreOutrankedRivals
 	case v.lock.round > 0 && adopted.link == v.lock.link:
 		v.lock = adopted
 	case c.Mutation != KeepYoungLocks || isPrivileged || v.lock.round == 0 || v.age == finishingTimeout:
-		v.lock, v.age, v.hasReplaced = adopted, 0, v.lock.round > 0
-		s.isFinished = s.isFinished || index == proposerIndex && !c.IsSenderHonest
+		v.lock, v.age, v.hasReplaced, v.isPaused = adopted, 0, v.lock.round > 0, v.hasReplaced
+		s.isFinished = s.isFinished || isFinisher
+		// The push takes no tick here. The adversary can take its own steps of that tick first.
+		if v.hasRejectedFinisher {
+			v.hasRejectedFinisher = false
+			c.adoptCertificate(s, proposerIndex, adopted, false)
+		}
 	}
 }
 
@@ -112,10 +129,10 @@ func (c *Config) castEcho(v *voter, item certificate, isPrivileged bool) bool {
 	var minAge uint8
 	switch {
 	case v.lock.round == 0:
-	case !isPrivileged && c.Mutation != RepeatYoungLocks, v.hasReplaced && c.Mutation == PauseEqually:
+	case !isPrivileged && c.Mutation != RepeatYoungLocks, v.isPaused && c.Mutation == PauseEqually:
 		minAge = finishingTimeout
-	case v.hasReplaced && c.Mutation != SkipReplacementPause:
-		minAge = relayTimeout
+	case v.isPaused && c.Mutation != SkipReplacementPause:
+		minAge = stepTimeout
 	}
 	if v.lock.round == 0 && !isPrivileged || v.lock.round > 0 && v.lock.link != item.link || v.age < minAge || v.hasConflictingEcho(item) {
 		return false
@@ -157,11 +174,13 @@ func (c *Config) collectVotes(s *state) {
 		c.adoptCertificate(s, index, s.carried, c.IsSenderHonest && s.phase == phaseReady)
 		v := &s.voters[index]
 		switch {
-		case s.phase == phaseEcho && c.castEcho(v, s.item, c.IsSenderHonest),
+		case s.phase == phaseEcho && !s.hasReplacedDescendant && c.castEcho(v, s.item, c.IsSenderHonest),
 			s.phase == phaseReady && v.lock.link == s.item.link && !v.hasConflictingEcho(s.item):
 			acceptCount++
 		case v.lock.link != s.item.link && v.lock.round > blocking.round:
 			blocking = v.lock
+		case s.phase == phaseEcho && v.lock.link == s.item.link && v.age < finishingTimeout:
+			v.hasRejectedFinisher = !c.IsSenderHonest && c.Mutation != ForgetFinishers
 		}
 	}
 	// The votes on another proposer's block may pass through a tree, where the adversary reads them.
@@ -172,10 +191,10 @@ func (c *Config) collectVotes(s *state) {
 	if s.hasByzantineEcho {
 		acceptCount, s.hasByzantineEcho = acceptCount+1, false
 	}
-	switch {
+	switch s.hasReplacedDescendant = false; {
 	case acceptCount < voterCount:
 		s.phase, s.item, s.carried = phasePropose, certificate{}, blocking
-		if c.Mutation == RetrySlowly {
+		if !c.IsSenderHonest || c.Mutation == RetrySlowly {
 			s.backoff = finishingTimeout
 		}
 	case s.phase == phaseEcho:
@@ -189,6 +208,11 @@ func (c *Config) collectVotes(s *state) {
 func (c *Config) listAttacks(s *state) (attacked []state) {
 	attacked = append(attacked, *s)
 	attacked[0].hasByzantineEcho = s.phase == phaseEcho
+	// Otherwise that pause restricts only privileged proposers.
+	if c.Mutation == PauseOldLocks && s.phase == phaseEcho {
+		attacked = append(attacked, *s)
+		attacked[1].hasReplacedDescendant = true
+	}
 	for link := range uint8(linkCount) {
 		for round := range s.lastRound + 1 {
 			for index := range voterCount * int(s.certified[link]>>round&1) {
@@ -223,7 +247,7 @@ func (c *Config) proposeLink(s *state, link uint8, targets int) bool {
 	if holderCount >= voterCount-1 {
 		s.certified[link] |= 1 << s.lastRound
 		if v := &s.voters[proposerIndex]; c.Mutation == ResetAgeOnRecertify && v.lock.link == link {
-			v.lock.round, v.age, v.hasReplaced = s.lastRound, 0, false
+			v.lock.round, v.age, v.isPaused = s.lastRound, 0, false
 		}
 	}
 	return true

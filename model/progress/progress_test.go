@@ -11,7 +11,7 @@ import (
 
 var isDeep = flag.Bool("deep", false, "also check longer lists of hidden certificates")
 
-// Each hidden certificate can cost one finishing timeout and two attempts, and so can the last lock.
+// Each hidden certificate can cost one finishing timeout and two attempts, and so can the last lock. A finisher also waits once for each.
 func TestHiddenCertificatesBoundTheStall(t *testing.T) {
 	configs := []Config{{IsSenderHonest: true}}
 	lists := [][]uint8{{0}, {0, 1}, {1, 0}, {0, 1, 0}}
@@ -25,7 +25,11 @@ func TestHiddenCertificatesBoundTheStall(t *testing.T) {
 		t.Run(fmt.Sprintf("%+v", config), func(t *testing.T) {
 			t.Parallel()
 			tickCount, stateCount := MeasureStall(config)
-			if limit := (len(config.Certificates) + 1) * (finishingTimeout + 6); tickCount > limit {
+			limit := (len(config.Certificates) + 1) * (finishingTimeout + 6)
+			if !config.IsSenderHonest {
+				limit += len(config.Certificates) * finishingTimeout
+			}
+			if tickCount > limit {
 				t.Errorf("the stall lasts %d ticks, expected at most %d", tickCount, limit)
 			}
 			t.Logf("%d ticks, %d states", tickCount, stateCount)
@@ -43,17 +47,21 @@ func TestOutrankedCertificatesDoNotProlongTheStall(t *testing.T) {
 
 func TestEveryMutationStallsWithoutEnd(t *testing.T) {
 	for _, config := range []Config{
-		{Mutation: KeepYoungLocks},
 		{Mutation: KeepYoungLocks, IsSenderHonest: true},
 		{Mutation: SkipReplacementPause},
-		{Mutation: PauseEqually, IsSenderHonest: true},
+		{Mutation: PauseEqually, IsSenderHonest: true, Certificates: []uint8{0, 1, 0}},
 		{Mutation: ResetAgeOnRecertify},
 		{Mutation: RepeatYoungLocks, IsSenderHonest: true},
 		{Mutation: PublishSenderVotes, IsSenderHonest: true},
 		{Mutation: IgnoreRejections},
-		{Mutation: RetrySlowly},
+		{Mutation: RetrySlowly, IsSenderHonest: true},
+		{Mutation: ForgetFinishers},
+		{Mutation: IgnoreOutrankedRivals},
+		{Mutation: PauseOldLocks},
 	} {
-		config.Certificates = []uint8{0, 1}
+		if config.Certificates == nil {
+			config.Certificates = []uint8{0, 1}
+		}
 		if tickCount, _ := MeasureStall(config); tickCount != Unbounded {
 			t.Errorf("%+v: the stall lasts %d ticks, expected no end", config, tickCount)
 		}

@@ -185,6 +185,7 @@ func (l *Ledger) lockChain(links []*evidence.Link, certificate *evidence.Certifi
 		return false
 	case hasRival:
 		stream.recordReplacement(l.state.member, added[0].Ready.Height)
+		l.state.replacements = append(l.state.replacements, replacement{stream, added[0].Ready.Height})
 	}
 	count := l.replaceLocks(stream, sharedCount, added)
 	stream.raiseRound(count, certificate, round)

@@ -132,13 +132,19 @@ func (v *Voter) appendRivals(rivals []evidence.Delivery, block *wire.Block, send
 	if len(rivals) > 0 && estimateSupplySize(rivals)+estimateSupplySize(locks) > wire.MaxSupplyBytes {
 		return rivals
 	}
-	if size := time.Duration(chain.SumPayloadSizes(chain.UnwrapLinks(locks))); isPrivileged {
+	if isPrivileged {
+		size := time.Duration(chain.SumPayloadSizes(chain.UnwrapLinks(locks)))
 		v.limits[sender].rivalRate.Charge(now, member.Timing.MinCycleTime+size*rivalByteTime)
 	} else {
-		byteTime := max(finisherByteTime, finisherLinkDivisor*member.GetLinks().ByteTime)
-		v.finisherRates.Charge(now, proposer, member.Timing.MinCycleTime+size*byteTime)
+		v.chargeFinisher(proposer, locks)
 	}
 	return append(rivals, locks...)
+}
+
+func (v *Voter) chargeFinisher(finisher int, locks []evidence.Delivery) {
+	member, size := v.state.member, time.Duration(chain.SumPayloadSizes(chain.UnwrapLinks(locks)))
+	byteTime := max(finisherByteTime, finisherLinkDivisor*member.GetLinks().ByteTime)
+	v.finisherRates.Charge(member.Now.Counter, finisher, member.Timing.MinCycleTime+size*byteTime)
 }
 
 func estimateSupplySize(locks []evidence.Delivery) (size int64) {

@@ -19,6 +19,8 @@ type State struct {
 	// streams is indexed by sender.
 	streams []*stream
 	held    *linkorder.Queue
+	// replacements are those since the last Voter.Run.
+	replacements []replacement
 	// Equivocations holds the proofs against senders.
 	Equivocations *Equivocations
 }

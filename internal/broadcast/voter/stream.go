@@ -30,7 +30,8 @@ type stream struct {
 	replacedHeight uint64
 	nextEchoAt     time.Duration
 	// contestedHeight is the greatest height at which the member has met the certificates of conflicting links.
-	contestedHeight uint64
+	contestedHeight   uint64
+	rejectedFinishers []rejectedFinisher
 }
 
 type lockState struct {
@@ -66,6 +67,11 @@ func (s *stream) getIndex(height uint64) int {
 // findLock returns the index of the lock with digest, or -1.
 func (s *stream) findLock(digest evidence.Digest) int {
 	return slices.IndexFunc(s.locks, func(lock evidence.Delivery) bool { return lock.Ready.Digest == digest })
+}
+
+// findHeight returns the index of the lock at height, or -1.
+func (s *stream) findHeight(height uint64) int {
+	return slices.IndexFunc(s.locks, func(lock evidence.Delivery) bool { return lock.Ready.Height == height })
 }
 
 func (s *stream) isDeliveredHead(digest evidence.Digest) bool {

@@ -119,6 +119,7 @@ func (v *Voter) GetDeadline() time.Duration { return v.deadline }
 func (v *Voter) Run() {
 	now := v.state.member.Now
 	v.deadline = local.Never
+	v.pushReplacements()
 	v.pending = slices.DeleteFunc(v.pending, func(pending *pendingVote) bool {
 		switch remaining := time.Duration(pending.dueAt - now.Time.Earliest); {
 		case !pending.isSynced:
@@ -203,6 +204,9 @@ func (v *Voter) tryEchoAgain(block *wire.Block, repetition wire.Repetition) bool
 	}
 	isYoung := member.Now.Counter < stream.lockStates[index].lockedAt+member.GetFinishingTimeout()
 	links := v.listChain(stream, index+1)
+	if isYoung && !isPrivileged && block.Header.Relay != member.Self {
+		stream.recordRejectedFinisher(rejectedFinisher{block.Header.Relay, links[index].Ready.Height})
+	}
 	isAdmitted := !isYoung || isPrivileged && !v.isPaused(stream)
 	isEchoed := isAdmitted && block.Round > links[index].Ready.Time && stream.echoes.getRivalRound(links) < block.Round
 	if isEchoed {
