@@ -17,7 +17,7 @@ Refused requests for `/readyz`, of 402 at the three honest nodes of four in 35 s
 | With the first rule | 0 | 106 |
 | With both | 0 | 0 |
 
-The model of progress has one height, where a lock that is not young has always outlasted the pause. So it could not show the second attack, and its rules are unchanged.
+The model of progress has one height, where a lock that is not young has always outlasted the pause. So it could not show the second attack. It has [since gained the rule](rejected-finishers.md).
 
 **Not built.** A reset of only the backoff would make all members push a window to all peers about once a second, for as long as the sender continues.
 
