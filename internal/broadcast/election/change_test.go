@@ -298,7 +298,7 @@ func TestSeparateSilentRelaysDoNotAddUp(t *testing.T) {
 
 func TestOneSlowTermExcusesNoLaterRelay(t *testing.T) {
 	e := startElection(t)
-	allowance := e.monitor.getAllowance()
+	allowance := e.monitor.getAllowance() + e.Limits.StampWindow
 	e.runCycles(100, 2*allowance)
 	e.electAnother()
 	e.runCycles(100, 2*allowance)
@@ -346,4 +346,12 @@ func TestStepAllowanceCoversWhatDelaysAnHonestRelay(t *testing.T) {
 			e.requireRequest(false)
 		})
 	}
+}
+
+// On a fast network the votes wait for the stamps, and those waits make up most of a cycle.
+func TestCyclesThatWaitForTheirStampsEndNoTerm(t *testing.T) {
+	e := startElection(t)
+	e.Member.Now.RoundTrip = 100 * time.Microsecond
+	e.runCycles(1000, e.Limits.StampWindow)
+	e.requireRequest(false)
 }

@@ -121,7 +121,10 @@ func (m *monitor) getWarmUpTime() time.Duration {
 	return m.getLimit()
 }
 
-func (m *monitor) getCycleAllowance() time.Duration { return m.getAllowance() + m.getWarmUpTime() }
+// getCycleAllowance adds the wait of the votes for the start or the end of a stamp, which the references already include.
+func (m *monitor) getCycleAllowance() time.Duration {
+	return max(m.getAllowance(), floorFactor*m.getFloor()+m.member.Roster.Limits.StampWindow) + m.getWarmUpTime()
+}
 
 // getUsualCycle returns the length of the recent cycles, whatever their allowance.
 func (m *monitor) getUsualCycle() time.Duration {
