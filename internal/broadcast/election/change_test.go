@@ -68,21 +68,31 @@ func TestComplaintOfTermZeroRequestsNothing(t *testing.T) {
 	e.requireRequest(false)
 }
 
-func TestChangesForClaimsThatOnlyOthersSawUseTheBudget(t *testing.T) {
-	e := startElection(t)
-	for range 3 * changeBurst {
-		e.electAnother()
+func TestLoneClaimWaitsForOneIntervalAfterAChangeThatAClaimMayHaveCaused(t *testing.T) {
+	for name, change := range map[string]func(*testedElection){
+		"a claim that only others saw": (*testedElection).electAnother,
+		"a claim after the own complaint": func(e *testedElection) {
+			e.HandleBlock(e.GetRelays().Current)
+			e.measureTimeout()
+			e.supportsClaim(5)
+			e.electAnother()
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			e := startElection(t)
+			change(e)
+			e.runCycles(1, fastCycle)
+			e.runFor(changeInterval - time.Second)
+			roletest.RequireEqual(t, "support within the interval", e.supportsClaim(6), false)
+			e.runFor(2 * time.Second)
+			roletest.RequireEqual(t, "support after the interval", e.hasCommitted(), true)
+		})
 	}
-	roletest.RequireEqual(t, "support without budget", e.supportsClaim(6), false)
-	e.runFor(changeInterval + time.Second)
-	roletest.RequireEqual(t, "support after one interval", e.hasCommitted(), true)
 }
 
-func TestManyClaimantsAreSupportedWithoutTheCommonBudget(t *testing.T) {
+func TestManyClaimantsAreSupportedRightAfterAChange(t *testing.T) {
 	e := startElection(t)
-	for range changeBurst {
-		e.electAnother()
-	}
+	e.electAnother()
 	e.exposed = []int{4}
 	for index := range jointClaimBurst + 1 {
 		roletest.RequireEqual(t, "support of one claimant and an exposed one", e.supportsClaim(4) || e.supportsClaim(5), false)
@@ -93,7 +103,7 @@ func TestManyClaimantsAreSupportedWithoutTheCommonBudget(t *testing.T) {
 
 func TestFailedRelaysLeaveTheBudgetForClaims(t *testing.T) {
 	e := startElection(t)
-	for range changeBurst + 1 {
+	for range jointClaimBurst {
 		e.failRelay()
 	}
 	roletest.RequireEqual(t, "support", e.supportsClaim(6), true)
@@ -270,9 +280,10 @@ func TestNewRelayInheritsNoMissedCertificates(t *testing.T) {
 func TestClaimantPaysOnlyForTheTermOfItsClaim(t *testing.T) {
 	e := startElection(t)
 	e.supportsClaim(6)
-	for range claimBurst {
+	for range jointClaimBurst {
 		e.electAnother()
 	}
+	e.runFor(changeInterval)
 	roletest.RequireEqual(t, "support", e.supportsClaim(6), true)
 }
 

@@ -1,6 +1,7 @@
 package election
 
 import (
+	"slices"
 	"time"
 
 	"github.com/hillcrest-clearing/quorate/evidence"
@@ -8,10 +9,10 @@ import (
 )
 
 const (
-	// Claims cause one change in each changeInterval after changeBurst, and those of one member one in each claimInterval after claimBurst.
-	changeInterval, changeBurst = 10 * time.Second, 4
-	claimInterval, claimBurst   = 30 * time.Second, 3
-	// The fallback gets slower with each member that uses it. So the claims of over f/2 members need no common budget, and
+	// Claims cause one change in each changeInterval, and those of one member one in each claimInterval after claimBurst.
+	changeInterval            = 10 * time.Second
+	claimInterval, claimBurst = 30 * time.Second, 3
+	// The fallback gets slower with each member that uses it. So the claims of over f/2 members ignore changeInterval, and
 	// each of them has jointClaimBurst. Liars win that many draws in a row once in 243 times.
 	jointClaimBurst = 5
 )
@@ -19,7 +20,8 @@ const (
 // claimBudget bounds the changes of relay that claims of omission cause. Nobody can tell an omitted member from a liar.
 type claimBudget struct {
 	faultBound int
-	changes    ratelimit.Bucket
+	// nextChangeAt is changeInterval after the last change that a claim may have caused.
+	nextChangeAt time.Duration
 	// claims and hasClaimed are indexed by member. hasClaimed covers the current term.
 	claims     []ratelimit.Bucket
 	hasClaimed []bool
@@ -36,7 +38,7 @@ func (b *claimBudget) recordClaim(member int) { b.hasClaimed[member] = true }
 
 // maySupport reports whether the budgets allow another change for member, alone or together with the others for which isClaiming holds.
 func (b *claimBudget) maySupport(now time.Duration, member int, isClaiming func(member int) bool) bool {
-	if hasToken(&b.changes, now, changeInterval, changeBurst) && hasToken(&b.claims[member], now, claimInterval, claimBurst) {
+	if now >= b.nextChangeAt && hasToken(&b.claims[member], now, claimInterval, claimBurst) {
 		return true
 	}
 	claimantCount := 0
@@ -48,15 +50,15 @@ func (b *claimBudget) maySupport(now time.Duration, member int, isClaiming func(
 	return claimantCount > b.faultBound/2
 }
 
-// finishTerm charges the change, unless this member has found that the relay hasFailed. It does so even if it has seen no claim or
-// had no budget left: with f liars the support of any one honest member suffices, so their budgets must empty together.
+// finishTerm charges the change, unless this member has found that the relay hasFailed and has seen no claim. With f liars
+// the support of any one honest member suffices, so their budgets must empty together. Claims against a failed relay are free.
 func (b *claimBudget) finishTerm(now time.Duration, hasFailed bool) {
-	if !hasFailed {
-		chargeWithinBurst(&b.changes, now, changeInterval, changeBurst)
-		for member, hasClaimed := range b.hasClaimed {
-			if hasClaimed {
-				chargeWithinBurst(&b.claims[member], now, claimInterval, jointClaimBurst)
-			}
+	if !hasFailed || slices.Contains(b.hasClaimed, true) {
+		b.nextChangeAt = now + changeInterval
+	}
+	for member, hasClaimed := range b.hasClaimed {
+		if hasClaimed && !hasFailed {
+			chargeWithinBurst(&b.claims[member], now, claimInterval, jointClaimBurst)
 		}
 	}
 	clear(b.hasClaimed)

@@ -332,7 +332,9 @@ func (e *Election) startTerm() {
 		e.omittedAt = local.Never
 	}
 	e.backoff.finishTerm(e.hasFailed, wasFruitless)
-	e.claims.finishTerm(e.member.Now.Counter, e.hasFailed || e.term == 0)
+	if e.term > 0 {
+		e.claims.finishTerm(e.member.Now.Counter, e.hasFailed)
+	}
 	e.term, e.startedAt, e.agreedAt = e.terms.current, e.member.Now.Counter, local.Never
 	e.hasFailed, e.isOmissionDeferred, e.missedCertificates = false, false, ratelimit.Bucket{}
 	e.ChangeCount++

@@ -338,6 +338,7 @@ func TestClaimsOfOmissionAreSupportedWithinBudgets(t *testing.T) {
 			}
 			// Otherwise the claims would add up to f+1.
 			e.HandleDisconnection(claimants[index%len(claimants)])
+			e.runFor(time.Second)
 		}
 		e.receive(wire.Term{Requested: e.agreed + 1, IsOmitted: true}, claimants[0])
 		e.runFor(10 * time.Minute)
@@ -346,7 +347,7 @@ func TestClaimsOfOmissionAreSupportedWithinBudgets(t *testing.T) {
 	}
 	single := countSupports(6)
 	roletest.RequireBetween(t, "changes for one claimant", single, 1, 8)
-	roletest.RequireBetween(t, "changes for six claimants", countSupports(1, 2, 3, 4, 5, 6), single+1, 3*single)
+	roletest.RequireBetween(t, "changes for six claimants", countSupports(1, 2, 3, 4, 5, 6), single, 2*single)
 }
 
 func TestMemberIsLeftOmittedUntilTheNextTerm(t *testing.T) {
