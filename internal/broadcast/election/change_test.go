@@ -366,3 +366,13 @@ func TestCyclesThatWaitForTheirStampsEndNoTerm(t *testing.T) {
 	e.runCycles(1000, e.Limits.StampWindow)
 	e.requireRequest(false)
 }
+
+func TestStepThatOutlastsTheWarmUpKeepsItsAllowance(t *testing.T) {
+	e := startElection(t)
+	e.RecordStep(true)
+	e.runCycles(warmUpCycleCount, fastCycle)
+	e.runFor(cyclesPerStep*e.monitor.getFloor() + 3*e.monitor.getLimit())
+	e.requireRequest(false)
+	e.runFor(2 * e.monitor.getLimit())
+	e.requireRequest(true)
+}

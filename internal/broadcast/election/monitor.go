@@ -63,6 +63,8 @@ type monitor struct {
 	longestPause time.Duration
 	// warmUpCount is the number of cycles for which the relay still counts as new.
 	warmUpCount int
+	// lastWarmUpAt is when the last of those cycles ended.
+	lastWarmUpAt time.Duration
 	// hasSentBlock is true once the relay has sent a block in this term.
 	hasSentBlock bool
 }
@@ -131,8 +133,13 @@ func (m *monitor) getUsualCycle() time.Duration {
 	return max(m.member.CycleTime, m.getFloor()<<m.member.BackoffCount)
 }
 
+// getStepAllowance keeps the warm-up for a step that has begun in it, since the backlog can take more blocks than that has.
 func (m *monitor) getStepAllowance() time.Duration {
-	return cyclesPerStep*m.getUsualCycle() + 2*m.member.Distance + 2*m.getWarmUpTime()
+	allowance := cyclesPerStep*m.getUsualCycle() + 2*m.member.Distance
+	if m.hasSentBlock && (m.warmUpCount > 0 || m.step.startedAt < m.lastWarmUpAt) {
+		allowance += 2 * m.getLimit()
+	}
+	return allowance
 }
 
 // getCycleDeadline also bounds a single cycle by the usual one, so a relay that stops fails sooner than one that is slow at times.
@@ -177,7 +184,7 @@ func (m *monitor) finishCycle() {
 	}
 	m.member.CycleTime = local.Smooth(m.member.CycleTime, min(length, 2*m.getAllowance()))
 	if m.warmUpCount > 0 {
-		m.warmUpCount--
+		m.warmUpCount, m.lastWarmUpAt = m.warmUpCount-1, m.lastCycleAt
 	} else {
 		m.cycleSum, m.cycleCount = m.cycleSum+length, m.cycleCount+1
 	}
