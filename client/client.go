@@ -15,6 +15,7 @@ import (
 	"net/http"
 	"net/url"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/go-json-experiment/json"
@@ -46,7 +47,9 @@ type Config struct {
 
 // Client calls one node. It is safe for concurrent use.
 type Client struct {
-	config Config
+	// idPrefix holds the token's id prefix, once a refusal has named it.
+	idPrefix atomic.Value
+	config   Config
 }
 
 // New validates config. It opens no connection.

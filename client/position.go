@@ -17,6 +17,9 @@ const ClusterHeader = "Quorate-Cluster"
 // A request asks for it with a cursor and ChecksumsHeader, and no after parameter.
 const AfterHeader = "Quorate-After"
 
+// FilteredHeader is the response header of a stream that omits the topics which its token may not read.
+const FilteredHeader = "Quorate-Filtered"
+
 // Position is a point in a stream. Store it as JSON to resume after a restart.
 type Position struct {
 	// Cluster is the roster's cluster id. A node of another cluster refuses the position with CodePositionInvalid, as any

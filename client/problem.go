@@ -17,8 +17,8 @@ type Code string
 // Error codes, with their HTTP status.
 const (
 	CodeInvalidRequest     Code = "invalid_request"     // 400
-	CodeUnauthorized       Code = "unauthorized"        // 401: the token is missing or unknown
-	CodeForbidden          Code = "forbidden"           // 403: the token is read-only
+	CodeUnauthorized       Code = "unauthorized"        // 401: the token is missing, unknown or expired
+	CodeForbidden          Code = "forbidden"           // 403: the request is beyond the token's rights
 	CodeReadOnly           Code = "read_only"           // 403: the node is a follower
 	CodeNotFound           Code = "not_found"           // 404: unknown path, member or round
 	CodeNotDelivered       Code = "not_delivered"       // 404: no honest node had delivered it by CompleteThrough
@@ -30,7 +30,7 @@ const (
 	CodeNotStored          Code = "not_stored"          // 410: before this node's checkpoint, or lost by every member
 	CodePositionInvalid    Code = "position_invalid"    // 410: of another cluster, ahead of the group, or after a lost bulletin
 	CodeTooLarge           Code = "too_large"           // 413
-	CodeOverloaded         Code = "overloaded"          // 429
+	CodeOverloaded         Code = "overloaded"          // 429: also above the token's rate
 	CodeInternalError      Code = "internal_error"      // 500: the outcome of a publish is unknown
 	CodeNoQuorum           Code = "no_quorum"           // 503
 	CodeTimeUnavailable    Code = "time_unavailable"    // 503
@@ -51,6 +51,9 @@ type Problem struct { //nolint:errname // The RFC calls it a problem.
 	// Code is empty if the response came from something other than a node, such as a proxy.
 	Code   Code   `json:"code"`
 	Detail string `json:"detail"`
+	// IDPrefix or MaxBatchCount is set with CodeForbidden if a publish has violated that limit of its token.
+	IDPrefix      string `json:"id_prefix,omitzero"`
+	MaxBatchCount int    `json:"max_batch_count,omitzero"`
 	// Completeness is set with CodeNotDelivered, and if a node that is not live knows no sender of that name.
 	Completeness
 }

@@ -45,7 +45,7 @@ func GenerateID() string { return rand.Text() }
 
 // Publish returns the record of content once it is delivered and on the node's disk. It retries
 // with the same id, a generated one if content has none, until ctx or Config.RetryTimeout ends.
-// If the id was published before with the same content, it returns that first record.
+// If the id was published before with the same content, it returns that first record. A generated id has the token's id prefix.
 func (c *Client) Publish(ctx context.Context, content evidence.Content) (*evidence.Record, error) {
 	return c.PublishItem(ctx, Item{Content: content})
 }
@@ -53,12 +53,15 @@ func (c *Client) Publish(ctx context.Context, content evidence.Content) (*eviden
 // PublishItem is Publish with a deadline. An error with CodeExpired means that no attempt has delivered item, or ever will.
 // That answer needs a quorum after the deadline. Without one, the retries end with a refusal or an *OutcomeUnknownError.
 func (c *Client) PublishItem(ctx context.Context, item Item) (*evidence.Record, error) {
-	form, err := prepareItem(item)
+	idPrefix := c.getIDPrefix()
+	form, err := prepareItem(item, idPrefix)
 	if err != nil {
 		return nil, err
 	}
 	var record evidence.Record
-	if err := c.postWithRetries(ctx, "/v1/bulletins", []string{form.ID}, &form, &record); err != nil {
+	if err := c.postWithRetries(ctx, "/v1/bulletins", []string{form.ID}, &form, &record); c.adoptIDPrefix(err, idPrefix) && item.ID == "" {
+		return c.PublishItem(ctx, item)
+	} else if err != nil {
 		return nil, err
 	}
 	return &record, nil
@@ -81,16 +84,19 @@ func (c *Client) PublishItems(ctx context.Context, items []Item) (BatchResult, e
 	var request struct {
 		Bulletins []ItemJSON `json:"bulletins"`
 	}
-	ids := make([]string, len(items))
+	ids, idPrefix := make([]string, len(items)), c.getIDPrefix()
 	for index, item := range items {
-		form, err := prepareItem(item)
+		form, err := prepareItem(item, idPrefix)
 		if err != nil {
 			return BatchResult{}, fmt.Errorf("contents[%d]: %w", index, err)
 		}
 		request.Bulletins, ids[index] = append(request.Bulletins, form), form.ID
 	}
 	var result BatchResult
-	if err := c.postWithRetries(ctx, "/v1/bulletins/batch", ids, &request, &result); err != nil {
+	err := c.postWithRetries(ctx, "/v1/bulletins/batch", ids, &request, &result)
+	if c.adoptIDPrefix(err, idPrefix) && slices.ContainsFunc(items, func(item Item) bool { return item.ID == "" }) {
+		return c.PublishItems(ctx, items)
+	} else if err != nil {
 		return BatchResult{}, err
 	}
 	isInvalid := func(index int) bool { return index < 0 || index >= len(items) || items[index].NotAfter == nil }
@@ -102,9 +108,24 @@ func (c *Client) PublishItems(ctx context.Context, items []Item) (BatchResult, e
 	return result, nil
 }
 
-func prepareItem(item Item) (ItemJSON, error) {
+func (c *Client) getIDPrefix() string {
+	prefix, _ := c.idPrefix.Load().(string)
+	return prefix
+}
+
+// adoptIDPrefix reports whether err is a refusal that names the token's id prefix, for a request whose generated ids had none.
+func (c *Client) adoptIDPrefix(err error, usedPrefix string) bool {
+	problem, isProblem := errors.AsType[*Problem](err)
+	if _, isUnknown := errors.AsType[*OutcomeUnknownError](err); isUnknown || !isProblem || problem.IDPrefix == "" {
+		return false
+	}
+	c.idPrefix.Store(problem.IDPrefix)
+	return usedPrefix == ""
+}
+
+func prepareItem(item Item, idPrefix string) (ItemJSON, error) {
 	if item.ID == "" {
-		item.ID = GenerateID()
+		item.ID = idPrefix + GenerateID()
 	}
 	form := ItemJSON{ContentJSON: evidence.NewContentJSON(&item.Content)}
 	if item.NotAfter != nil {

@@ -65,6 +65,8 @@ type Subscription struct {
 	options  SubscribeOptions
 	isLive   bool
 	isClosed bool
+	// isFiltered is true if the last connection had FilteredHeader.
+	isFiltered bool
 	// loss is that of the last progress line, or nil. acceptedLoss has the accepted ones, for a position without After.
 	loss         *LossError
 	acceptedLoss Sequences
@@ -220,7 +222,7 @@ func (s *Subscription) applyLine(line *streamLine) (event Event, isNew bool, err
 		if record.Sequence <= previous {
 			return Event{}, false, nil
 		}
-		if !s.options.omitsSequences() && record.Sequence != previous+1 {
+		if !s.options.omitsSequences() && !s.isFiltered && record.Sequence != previous+1 {
 			return Event{}, false, fmt.Errorf("%w: %s sequence %d follows %d", ErrSequenceGap, record.Sender, record.Sequence, previous)
 		}
 		position.After[record.Sender] = record.Sequence
@@ -255,6 +257,7 @@ func (s *Subscription) openConnection() error {
 	}
 	s.connection, position.Cluster = body, cmp.Or(position.Cluster, body.header.Get(ClusterHeader))
 	s.reader.Reset(body)
+	s.isFiltered = body.header.Get(FilteredHeader) != ""
 	if position.After == nil && body.header[AfterHeader] != nil {
 		position.After, _ = ParseSequences(body.header.Get(AfterHeader)) // After an error, the next connection asks again.
 	}

@@ -32,6 +32,8 @@ type publishCommand struct {
 	command                        *cobra.Command
 	id, topic, bodyPath, linesPath string
 	notAfterText                   string
+	// generatedID is empty with --id. Otherwise id is generatedID after the token's id prefix, once a refusal has named that.
+	generatedID string
 	// notAfter is nil without --not-after.
 	notAfter      *evidence.Time
 	headers, refs []string
@@ -82,7 +84,10 @@ Exit codes: 0 delivered, 2 invalid usage or input, 3 refused (not accepted),
 }
 
 func (p *publishCommand) runPublish(node *client.Client, arguments []string) error {
-	p.id = cmp.Or(p.id, client.GenerateID())
+	if p.id == "" {
+		p.generatedID = client.GenerateID()
+		p.id = p.generatedID
+	}
 	if len(arguments) > 0 && (p.linesPath != "" || p.bodyPath != "") {
 		return newUsageError(fmt.Errorf("TEXT is %.40q, expected none with --file or --jsonl", arguments[0]))
 	}
@@ -99,6 +104,10 @@ func (p *publishCommand) runPublish(node *client.Client, arguments []string) err
 	ctx, stop := p.newContext()
 	defer stop()
 	record, err := node.PublishItem(ctx, client.Item{Content: content, NotAfter: p.notAfter})
+	if p.adoptIDPrefix(err) {
+		content.ID = p.id
+		record, err = node.PublishItem(ctx, client.Item{Content: content, NotAfter: p.notAfter})
+	}
 	if err != nil {
 		return p.classifyFailure(err)
 	}
@@ -108,6 +117,25 @@ func (p *publishCommand) runPublish(node *client.Client, arguments []string) err
 		_, err = io.WriteString(output, formatDelivery("Published", record))
 	}
 	return p.classifyOutputFailure(err)
+}
+
+// findRefusal returns the problem of err if the node has accepted nothing, or else an empty one.
+func findRefusal(err error) *client.Problem {
+	problem, isProblem := errors.AsType[*client.Problem](err)
+	if _, isUnknown := errors.AsType[*client.OutcomeUnknownError](err); isUnknown || !isProblem {
+		return new(client.Problem)
+	}
+	return problem
+}
+
+// adoptIDPrefix reports whether err is the first refusal that names the token's id prefix, and the generated id now has it.
+func (p *publishCommand) adoptIDPrefix(err error) bool {
+	prefix := findRefusal(err).IDPrefix
+	if prefix == "" || p.id != p.generatedID {
+		return false
+	}
+	p.id = prefix + p.generatedID
+	return true
 }
 
 // newContext keeps a closed pipe or terminal from ending the process before it has named its id.

@@ -10,6 +10,8 @@ import (
 	"io"
 	"iter"
 	"os"
+	"slices"
+	"strings"
 
 	"golang.org/x/sync/semaphore"
 
@@ -164,16 +166,22 @@ func (p *publishCommand) publishLines(node *client.Client) error {
 func (p *publishCommand) publishBatches(
 	ctx context.Context, node *client.Client, queue *lineQueue, handleRecords func([]evidence.Record) error,
 ) (droppedCount int, err error) {
-	for err == nil {
+	for maxCount := client.MaxBatchCount; err == nil; {
 		var lines []inputLine
 		lines, err = queue.takeBatch(ctx)
 		for count := len(lines); len(lines) > 0; {
-			batch := lines[:min(count, len(lines))]
+			batch := lines[:min(count, maxCount, len(lines))]
 			records, publishError := p.publishBatch(ctx, node, batch)
-			if !queue.isValidated && len(batch) > 1 && isLineRefusal(publishError) {
+			switch limit := findRefusal(publishError).MaxBatchCount; {
+			case limit > 0 && limit < len(batch):
+				maxCount = limit
+				continue
+			case p.adoptIDPrefix(publishError):
+				continue
+			case !queue.isValidated && len(batch) > 1 && isLineRefusal(publishError):
 				count = len(batch) / 2
 				continue
-			} else if publishError != nil {
+			case publishError != nil:
 				return droppedCount, fmt.Errorf("batch from line %d: %w", lines[0].number, p.classifyFailure(publishError))
 			}
 			if droppedCount, lines = droppedCount+len(batch)-len(records), lines[len(batch):]; len(records) > 0 {
@@ -191,8 +199,7 @@ func (p *publishCommand) publishBatches(
 
 // isLineRefusal reports whether the node has accepted nothing of a batch because of one of its lines.
 func isLineRefusal(err error) bool {
-	_, isUnknown := errors.AsType[*client.OutcomeUnknownError](err)
-	return !isUnknown && (client.HasCode(err, client.CodeInvalidRequest) || client.HasCode(err, client.CodeIDConflict))
+	return slices.Contains([]client.Code{client.CodeInvalidRequest, client.CodeIDConflict, client.CodeForbidden}, findRefusal(err).Code)
 }
 
 // publishBatch returns the records of lines, and prints a notice for each line that is dropped.
@@ -200,6 +207,9 @@ func (p *publishCommand) publishBatch(ctx context.Context, node *client.Client, 
 	items := make([]client.Item, len(lines))
 	for index, line := range lines {
 		items[index] = client.Item{Content: line.item.Content, NotAfter: cmp.Or(line.item.NotAfter, p.notAfter)}
+		if suffix, isGenerated := strings.CutPrefix(line.item.ID, p.generatedID); isGenerated && p.generatedID != "" {
+			items[index].ID = p.id + suffix
+		}
 	}
 	result, err := node.PublishItems(ctx, items)
 	if client.HasCode(err, client.CodeExpired) {

@@ -28,6 +28,8 @@ type checksumCheck struct {
 	// omitted has the subscriber's sequences whose checksums it lacks. expected has the records that are not compared yet.
 	omitted  map[int]uint64
 	expected map[int]client.RecordChecksum
+	// isHidden is true if the token has read topics. It gets no checksums, since they would confirm a guess of any record.
+	isHidden bool
 	// interim is nil once the response has begun.
 	interim *interimWriter
 }
@@ -37,7 +39,9 @@ type checksumCheck struct {
 func (s *Server) newChecksumCheck(
 	request *http.Request, query *parameters, stream *history.Stream, pending map[int]client.RecordChecksum, interim *interimWriter,
 ) (*checksumCheck, error) {
-	check := &checksumCheck{server: s, history: s.history, stream: stream, expected: pending, interim: interim}
+	check := &checksumCheck{
+		server: s, history: s.history, stream: stream, expected: pending, interim: interim, isHidden: len(query.token.ReadTopics) > 0,
+	}
 	if request.Header[client.ChecksumsHeader] == nil {
 		return check, nil
 	}
@@ -98,6 +102,8 @@ func (c *checksumCheck) listOmittedChecksums(ctx context.Context) client.Sequenc
 		name := c.history.ListSenderNames()[sender]
 		if pending := c.expected[sender]; pending.Sequence == sequence {
 			omitted[name] = pending.Checksum
+			continue
+		} else if c.isHidden {
 			continue
 		}
 		c.interim.reportProgress()

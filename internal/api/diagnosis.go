@@ -236,6 +236,11 @@ func (d *diagnoser) diagnoseCredentials() {
 		d.addError("token_file_invalid", fmt.Sprintf("This node refuses some or all tokens of a file: %s.",
 			strings.ReplaceAll(err.Error(), "\n", "; ")), "Correct the file."+restartNote)
 	}
+	if err := d.state.auditError; err != nil {
+		d.addWarning("audit_log_failed",
+			fmt.Sprintf("This node cannot write its audit log: %s.", strings.ReplaceAll(err.Error(), "\n", "; ")),
+			"Free disk space, or correct the permissions. The node keeps a limited number of entries, and retries every second.")
+	}
 	if err := d.state.certificateError; err != nil {
 		d.addWarning("certificate_invalid", fmt.Sprintf("This node still serves its previous TLS certificate: %v.", err),
 			"Correct tls_certificate_file and tls_key_file."+restartNote)

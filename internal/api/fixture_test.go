@@ -74,7 +74,7 @@ type testBackend struct {
 	interceptPublish func(ctx context.Context) error
 }
 
-func (b *testBackend) IsOverloaded() bool                 { return b.isOverloaded.Load() }
+func (b *testBackend) IsOverloaded(*publish.Client) bool  { return b.isOverloaded.Load() }
 func (b *testBackend) GetHealth() node.Health             { return b.GetStatus().Health }
 func (b *testBackend) GetHistory() *history.History       { return b.history }
 func (b *testBackend) GetSigner() evidence.Signer         { return b.group.NodeKeys[0] }
@@ -301,6 +301,7 @@ func newFixture(t *testing.T) *fixture {
 	f := &fixture{testBackend: backend, t: t, config: Config{
 		GetBackend: func() Backend { return backend }, ListenAddress: "127.0.0.1:0",
 		TokenFile: filepath.Join(directory, "token"), ReadTokenFile: filepath.Join(directory, "read-token"),
+		AuditDirectory: filepath.Join(directory, "audit"),
 	}}
 	writeFile(t, f.config.TokenFile, publishToken+"\n")
 	writeFile(t, f.config.ReadTokenFile, readToken+"\n")

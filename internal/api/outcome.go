@@ -43,7 +43,7 @@ func (s *Server) handleGetOutcome(response http.ResponseWriter, request *http.Re
 			return err
 		case record != nil:
 			outcome.State, outcome.Record = client.StateDelivered, record
-			return writeJSON(response, &outcome)
+			return writeOutcome(response, query.token, &outcome)
 		}
 	}
 	switch {
@@ -63,7 +63,16 @@ func (s *Server) handleGetOutcome(response http.ResponseWriter, request *http.Re
 	default:
 		outcome.State = client.StateDropped
 	}
-	return writeJSON(response, &outcome)
+	return writeOutcome(response, query.token, &outcome)
+}
+
+func writeOutcome(response http.ResponseWriter, reader *token, outcome *client.Outcome) error {
+	if outcome.Record != nil {
+		if err := reader.checkReadable(outcome.Record.Topic); err != nil {
+			return err
+		}
+	}
+	return writeJSON(response, outcome)
 }
 
 // queryProvenRecord returns the first proven match of filter, which has a Sender.

@@ -23,6 +23,8 @@ import (
 // A reader of an invalid parameter sets err, which the handler checks before it uses any result.
 type parameters struct {
 	history *history.History
+	// token is that of the request, or nil at a public endpoint.
+	token *token
 	// names are the parameters that the endpoint accepts.
 	names  []string
 	values url.Values
@@ -73,7 +75,7 @@ func (p *parameters) checkSize(name, text string, maxSize int) string {
 	return text
 }
 
-// readFilter reads those of a filter's parameters that the endpoint accepts.
+// readFilter reads those of a filter's parameters that the endpoint accepts, and adds the token's read topics.
 func (p *parameters) readFilter() store.Filter {
 	filter := store.Filter{
 		Sender: p.readSender(), ID: p.readLabel("id"), TopicPrefix: p.readLabel("topic_prefix"),
@@ -97,6 +99,7 @@ func (p *parameters) readFilter() store.Filter {
 	if timeRange, isBounded := p.readTimeRange(); isBounded {
 		filter.Range = &timeRange
 	}
+	p.err = cmp.Or(p.err, p.token.restrictFilter(&filter))
 	return filter
 }
 

@@ -76,6 +76,8 @@ type passedTracker struct {
 	stream *history.Stream
 	// sender is the stream's filter, or nil.
 	sender *int
+	// hidesChecksums is checksumCheck.isHidden.
+	hidesChecksums bool
 	// awaited is the snapshot that the stream has not passed yet, or nil.
 	awaited *endSnapshot
 	// reported has the last sequence that listPassedRecords has returned, by sender.
@@ -99,6 +101,9 @@ func (t *passedTracker) listPassedRecords() map[string]client.RecordChecksum {
 			break
 		}
 		for sender, record := range snapshot.lastRecords {
+			if t.hidesChecksums {
+				record.Checksum = 0
+			}
 			if record.Sequence > t.reported[sender] && (t.sender == nil || *t.sender == sender) {
 				records[t.server.history.ListSenderNames()[sender]], t.reported[sender] = record, record.Sequence
 			}

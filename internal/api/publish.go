@@ -44,7 +44,7 @@ func (s *Server) handlePublish(response http.ResponseWriter, request *http.Reque
 	defer body.releaseBytes()
 	ctx, endPublish := s.getBackend().BeginPublish(request.Context())
 	defer endPublish()
-	decoded, err := s.readContents(response, request, body, maxPublishSize, s.decodeSingle)
+	decoded, err := s.readContents(response, request, query, body, maxPublishSize, s.decodeSingle)
 	if err != nil {
 		query.unknownSender = decoded.unknownSender
 		return err
@@ -69,7 +69,7 @@ func (s *Server) handlePublishBatch(response http.ResponseWriter, request *http.
 	defer body.releaseBytes()
 	ctx, endPublish := s.getBackend().BeginPublish(request.Context())
 	defer endPublish()
-	decoded, err := s.readContents(response, request, body, client.MaxBatchSize, s.decodeBatch)
+	decoded, err := s.readContents(response, request, query, body, client.MaxBatchSize, s.decodeBatch)
 	if err != nil {
 		query.unknownSender = decoded.unknownSender
 		return err
@@ -143,23 +143,26 @@ type batchItem struct{}
 
 // readContents decodes request only once it has arrived, so that a slow client holds no decoder slot.
 func (s *Server) readContents(
-	response http.ResponseWriter, request *http.Request, body *upload, maxSize int64, decode func([]byte) (publishRequest, error),
+	response http.ResponseWriter, request *http.Request, query *parameters, body *upload, maxSize int64,
+	decode func([]byte) (publishRequest, error),
 ) (publishRequest, error) {
 	data, err := body.readBody(response, request, maxSize)
-	if err == nil {
-		// The token may have been revoked during a slow upload.
-		err = s.tokens.authorizeRequest(request, rolePublish)
-	}
 	if err != nil {
 		return publishRequest{}, err
 	}
+	// The token may have been revoked or limited during a slow upload.
+	current, err := s.tokens.authorizeRequest(request, rolePublish)
+	if err != nil {
+		return publishRequest{}, err
+	}
+	query.token = current
 	if len(data) > bulkRequestSize {
 		slot := s.decoders.newLease(body.connection)
 		if err := slot.acquireUnits(request.Context(), 1); err != nil {
 			return publishRequest{}, err
 		}
 		defer slot.releaseUnits()
-		if s.getBackend().IsOverloaded() {
+		if s.getBackend().IsOverloaded(&current.client) {
 			return publishRequest{}, toProblem(nodeerror.ErrOverloaded, client.CodeOverloaded)
 		}
 	}
@@ -192,6 +195,11 @@ func (s *Server) publishContents(
 	if query.err != nil {
 		return nil, query.err
 	}
+	if err := query.token.checkPublishable(decoded.contents); err != nil {
+		return nil, err
+	} else if err := s.rates.chargeBulletins(query.token, len(decoded.contents)); err != nil {
+		return nil, err
+	}
 	if err := extendWriteDeadline(response, timeout); err != nil {
 		return nil, err
 	}
@@ -199,7 +207,7 @@ func (s *Server) publishContents(
 		// The client has left, and may have asked for the outcome before this request was read.
 		return nil, toProblem(err, client.CodeOutcomeUnknown)
 	}
-	ctx, cancel := context.WithDeadline(ctx, start.Add(timeout))
+	ctx, cancel := context.WithDeadline(publish.WithClient(ctx, &query.token.client), start.Add(timeout))
 	defer cancel()
 	results, err := s.publishWithoutConflict(ctx, decoded)
 	if err != nil {

@@ -35,6 +35,9 @@ var (
 func (s *Server) handleGetRecord(response http.ResponseWriter, request *http.Request, query *parameters) error {
 	record, err := readFromHistory(s, request, query, s.history.GetRecord)
 	if err == nil {
+		err = query.token.checkReadable(record.Topic)
+	}
+	if err == nil {
 		writeRecord(response, http.StatusOK, &record)
 	}
 	return err
@@ -43,6 +46,8 @@ func (s *Server) handleGetRecord(response http.ResponseWriter, request *http.Req
 func (s *Server) handleGetProof(response http.ResponseWriter, request *http.Request, query *parameters) error {
 	proof, err := readFromHistory(s, request, query, s.history.BuildProof)
 	if err != nil {
+		return err
+	} else if err := query.token.checkReadable(proof.Bulletin.Topic); err != nil {
 		return err
 	}
 	return writeJSON(response, proof)

@@ -44,22 +44,22 @@ func (s *Server) listEndpoints() []endpoint {
 	return []endpoint{
 		{post, "/v1/bulletins", rolePublish, []string{"timeout"}, nil, write(s.handlePublish)},
 		{post, "/v1/bulletins/batch", rolePublish, []string{"timeout"}, nil, write(s.handlePublishBatch)},
-		{get, "/v1/bulletins", roleRead, queryParameterNames, newPool(queryLimits), read(s.handleQuery)},
-		{get, "/v1/bulletins/{sender}/{sequence}", roleRead, lookupParameterNames, lookups, read(s.handleGetRecord)},
-		{get, "/v1/bulletins/{sender}/{sequence}/proof", roleRead, lookupParameterNames, lookups, read(s.handleGetProof)},
-		{get, "/v1/outcome", roleRead, []string{"id", "from_time"}, lookups, write(read(s.handleGetOutcome))},
-		{get, "/v1/stream", roleRead, streamParameterNames, streams, stream},
+		{get, "/v1/bulletins", roleReadTopics, queryParameterNames, newPool(queryLimits), read(s.handleQuery)},
+		{get, "/v1/bulletins/{sender}/{sequence}", roleReadTopics, lookupParameterNames, lookups, read(s.handleGetRecord)},
+		{get, "/v1/bulletins/{sender}/{sequence}/proof", roleReadTopics, lookupParameterNames, lookups, read(s.handleGetProof)},
+		{get, "/v1/outcome", roleReadTopics, []string{"id", "from_time"}, lookups, write(read(s.handleGetOutcome))},
+		{get, "/v1/stream", roleReadTopics, streamParameterNames, streams, stream},
 		{get, "/v1/export", roleRead, exportParameterNames, exports, read(s.handleExport)},
 		{get, "/v1/evidence/links", roleRead, []string{"epoch", "heights", "stream"}, followers, links},
 		{get, "/v1/evidence/attestation", roleRead, []string{"epoch", "nonce"}, followers, s.handleGetAttestation},
 		{get, "/v1/evidence/checkpoint", roleRead, []string{"unix_nanoseconds", "forward"}, lookups, s.handleGetCheckpoint},
-		{get, "/v1/time", roleRead, []string{"fresh"}, nil, s.requireMember(client.CodeTimeUnavailable, s.handleGetTime)},
-		{post, "/v1/time/reset", rolePublish, nil, statuses, write(s.handleResetTime)},
-		{get, "/v1/time/rounds/{id}", roleRead, nil, statuses, timed(s.handleGetRound)},
-		{get, "/v1/time/log", roleRead, []string{"from_time", "to_time", "epoch"}, exports, timed(schedule(s.handleGetSyncLog))},
-		{get, "/v1/roster", roleRead, nil, statuses, s.handleGetRoster},
-		{post, "/v1/roster", rolePublish, []string{"timeout"}, nil, write(s.handleApplyRoster)},
-		{get, "/v1/status", roleRead, nil, statuses, s.handleGetStatus},
+		{get, "/v1/time", roleReadTopics, []string{"fresh"}, nil, s.requireMember(client.CodeTimeUnavailable, s.handleGetTime)},
+		{post, "/v1/time/reset", roleOperate, nil, statuses, write(s.handleResetTime)},
+		{get, "/v1/time/rounds/{id}", roleReadTopics, nil, statuses, timed(s.handleGetRound)},
+		{get, "/v1/time/log", roleReadTopics, []string{"from_time", "to_time", "epoch"}, exports, timed(schedule(s.handleGetSyncLog))},
+		{get, "/v1/roster", roleReadTopics, nil, statuses, s.handleGetRoster},
+		{post, "/v1/roster", roleOperate, []string{"timeout"}, nil, write(s.handleApplyRoster)},
+		{get, "/v1/status", roleReadTopics, nil, statuses, s.handleGetStatus},
 		{get, "/healthz", rolePublic, nil, nil, handleLiveness},
 		{get, "/readyz", rolePublic, nil, nil, s.handleReadiness},
 		{get, "/metrics", rolePublic, []string{"totals"}, newPool(scrapeLimits), s.metrics.handleScrape},
@@ -111,21 +111,22 @@ func (s *Server) newEndpointHandler(endpoint endpoint) http.HandlerFunc {
 	requestCount := s.metrics.requestCount.WithLabelValues(endpoint.method, endpoint.path)
 	return func(response http.ResponseWriter, request *http.Request) {
 		requestCount.Inc()
-		if err := s.serveEndpoint(&endpoint, response, request); err != nil {
+		query := &parameters{history: s.history, names: endpoint.parameterNames}
+		err := s.serveEndpoint(&endpoint, response, request, query)
+		if s.auditRequest(&endpoint, request, query.token, err); err != nil {
 			s.writeProblem(response, request, err)
 		}
 	}
 }
 
-func (s *Server) serveEndpoint(endpoint *endpoint, response http.ResponseWriter, request *http.Request) error {
+func (s *Server) serveEndpoint(endpoint *endpoint, response http.ResponseWriter, request *http.Request, query *parameters) (err error) {
 	required := endpoint.role
-	if s.follower != nil {
-		required = min(required, roleRead) // Its refusal does not depend on the token.
+	if s.follower != nil && (required == rolePublish || required == roleOperate) {
+		required = roleReadTopics // Its refusal does not depend on the token.
 	}
-	if err := s.tokens.authorizeRequest(request, required); err != nil {
+	if query.token, err = s.tokens.authorizeRequest(request, required); err != nil {
 		return err
 	}
-	query := &parameters{history: s.history, names: endpoint.parameterNames}
 	if endpoint.role != rolePublic {
 		getConnection(request).markAuthenticated()
 		if err := query.parseQuery(request.URL.RawQuery); err != nil {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"net/http"
+	"slices"
 	"strconv"
 	"time"
 
@@ -30,7 +31,7 @@ func (s *Server) scheduleRead(class timeslice.Class, handle handlerFunc) handler
 		ctx, cancel := context.WithCancel(timeslice.WithTask(request.Context(), task))
 		defer cancel()
 		request = request.WithContext(ctx)
-		defer s.watchToken(request).Stop()
+		defer s.watchToken(request, query.token).Stop()
 		scheduled := &scheduledResponse{
 			ResponseWriter: response, ctx: ctx, task: task, bodyBytes: s.responses.newLease(getConnection(request)),
 		}
@@ -48,16 +49,18 @@ func (s *Server) scheduleRead(class timeslice.Class, handle handlerFunc) handler
 	}
 }
 
-// watchToken closes the connection if the token of request is revoked before the request ends, even during a blocked write.
-// It returns the timer of the first check.
-func (s *Server) watchToken(request *http.Request) *time.Timer {
+// watchToken closes the connection if the token of request is revoked, expires or gets other read topics before the
+// request ends, even during a blocked write. It returns the timer of the first check.
+func (s *Server) watchToken(request *http.Request, original *token) *time.Timer {
 	return time.AfterFunc(reloadInterval, func() {
-		switch {
-		case request.Context().Err() != nil:
-		case s.tokens.authorizeRequest(request, roleRead) != nil:
+		if request.Context().Err() != nil {
+			return
+		}
+		current, err := s.tokens.authorizeRequest(request, roleReadTopics)
+		if err == nil && slices.Equal(current.ReadTopics, original.ReadTopics) {
+			s.watchToken(request, original)
+		} else {
 			getConnection(request).Close()
-		default:
-			s.watchToken(request)
 		}
 	})
 }

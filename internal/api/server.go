@@ -11,15 +11,19 @@ import (
 	"math"
 	"net"
 	"net/http"
+	"sync"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/hillcrest-clearing/quorate/evidence"
 	"github.com/hillcrest-clearing/quorate/internal/attestation"
+	"github.com/hillcrest-clearing/quorate/internal/audit"
 	"github.com/hillcrest-clearing/quorate/internal/checkpoint"
 	"github.com/hillcrest-clearing/quorate/internal/history"
 	"github.com/hillcrest-clearing/quorate/internal/node"
 	"github.com/hillcrest-clearing/quorate/internal/publish"
+	"github.com/hillcrest-clearing/quorate/internal/ratelimit"
 	"github.com/hillcrest-clearing/quorate/internal/timekeeper"
 	"github.com/hillcrest-clearing/quorate/internal/transport"
 )
@@ -46,7 +50,7 @@ type Backend interface {
 	IsPending(id string) (bool, error)
 	FindSkippedRecord(ctx context.Context, id string) (*evidence.Record, error)
 	FetchRecords(ctx context.Context, sequences map[int]uint64) map[int]evidence.Record
-	IsOverloaded() bool
+	IsOverloaded(client *publish.Client) bool
 	GetStatus() node.Status
 	ApplyRoster(ctx context.Context, file *evidence.RosterFile) error
 	// GetSigner returns the node key, which signs exports.
@@ -70,6 +74,8 @@ type Config struct {
 	TokenFile     string
 	// ReadTokenFile is empty if there are no read-only tokens.
 	ReadTokenFile string
+	// AuditDirectory receives the audit log. Its parent exists.
+	AuditDirectory string
 	// TLSCertificateFile and TLSKeyFile are both set or both empty.
 	TLSCertificateFile, TLSKeyFile string
 	// Logger may be nil.
@@ -86,6 +92,8 @@ type Server struct {
 	logger     *slog.Logger
 	listener   net.Listener
 	tokens     *tokenChecker
+	rates      publishRates
+	audit      *audit.Log
 	// certificate is nil without TLS.
 	certificate *certificateLoader
 	metrics     *metrics
@@ -103,13 +111,14 @@ type Server struct {
 func NewServer(config Config) (*Server, error) {
 	s := &Server{
 		getBackend: config.GetBackend, follower: config.Follower,
-		logger:  cmp.Or(config.Logger, slog.New(slog.DiscardHandler)),
+		logger: cmp.Or(config.Logger, slog.New(slog.DiscardHandler)),
+		audit:  audit.NewLog(config.AuditDirectory), rates: publishRates{startTime: time.Now(), buckets: map[string]ratelimit.Bucket{}},
 		uploads: newPool(uploadLimits), largeUploads: newPool(largeUploadLimits),
 		decoders: newPool(computeDecoderLimits()), responses: newPool(responseLimits),
 	}
 	s.history, s.clusterID = s.getSource().GetHistory(), s.getSource().GetRoster().ClusterID
 	var err error
-	if s.tokens, err = newTokenChecker(config.TokenFile, config.ReadTokenFile, s.logger); err != nil {
+	if s.tokens, err = newTokenChecker(config.TokenFile, config.ReadTokenFile, s.logger, s.audit); err != nil {
 		return nil, err
 	}
 	if s.metrics, err = newMetrics(s); err != nil {
@@ -139,6 +148,11 @@ func (s *Server) GetAddress() string { return s.listener.Addr().String() }
 
 // Run serves until ctx ends, and then returns nil. Requests in progress end with ctx.
 func (s *Server) Run(ctx context.Context) error {
+	auditContext, stopAudit := context.WithCancel(context.WithoutCancel(ctx))
+	var auditWriter sync.WaitGroup
+	auditWriter.Go(func() { s.audit.Run(auditContext) })
+	defer auditWriter.Wait()
+	defer stopAudit()
 	server := &http.Server{
 		Handler:           s.newRouter(),
 		BaseContext:       func(net.Listener) context.Context { return ctx },

@@ -29,6 +29,7 @@ type snapshot struct {
 	peers     []transport.PeerStatus
 	// tokenError and certificateError describe files that have become invalid since the start.
 	tokenError, certificateError error
+	auditError                   error
 	// certificateExpiry is zero without TLS.
 	certificateExpiry time.Time
 }
@@ -43,7 +44,7 @@ func (s *Server) takeSnapshot() *snapshot {
 
 // takeLocalSnapshot sets only the fields that a follower has too.
 func (s *Server) takeLocalSnapshot() *snapshot {
-	state := &snapshot{storage: s.history.GetStats(), senderNames: s.history.ListSenderNames()}
+	state := &snapshot{storage: s.history.GetStats(), senderNames: s.history.ListSenderNames(), auditError: s.audit.GetError()}
 	_, state.tokenError = s.tokens.getValue(reloadInterval)
 	if s.certificate != nil {
 		certificate, err := s.certificate.getValue(reloadInterval)

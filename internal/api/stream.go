@@ -54,6 +54,9 @@ func (s *Server) handleStream(response http.ResponseWriter, request *http.Reques
 		response.Header().Set(client.ChecksumsHeader, omitted.String())
 	}
 	response.Header().Set(client.ClusterHeader, s.clusterID.String())
+	if len(query.token.ReadTopics) > 0 {
+		response.Header().Set(client.FilteredHeader, "true")
+	}
 	writer := &streamWriter{
 		response: response, controller: http.NewResponseController(response), cache: &s.lines,
 		lineFormat: lineFormat{
@@ -68,7 +71,9 @@ func (s *Server) handleStream(response http.ResponseWriter, request *http.Reques
 	defer s.lines.streamCount.Add(-1)
 	var passed *passedTracker
 	if filter := query.readFilter(); filter.OmitsSequences() {
-		passed = &passedTracker{server: s, stream: stream, sender: filter.Sender, reported: map[int]uint64{}}
+		passed = &passedTracker{
+			server: s, stream: stream, sender: filter.Sender, reported: map[int]uint64{}, hidesChecksums: checksums.isHidden,
+		}
 	}
 	isReadable := true
 	for writer.err == nil && request.Context().Err() == nil && s.checkConflicts(request, query) == nil {
@@ -99,9 +104,9 @@ func (s *Server) handleStream(response http.ResponseWriter, request *http.Reques
 	return nil
 }
 
-// formatFilter returns a text that differs between streams with different filters.
+// formatFilter returns a text that differs between streams with different filters or read topics.
 func formatFilter(query *parameters) string {
-	values := url.Values{}
+	values := url.Values{"read-topic": query.token.ReadTopics}
 	for _, name := range streamFilterNames {
 		values[name] = query.values[name]
 	}

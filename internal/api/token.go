@@ -1,111 +1,142 @@
 package api
 
 import (
+	"cmp"
 	"crypto/sha256"
-	"crypto/subtle"
+	"encoding/hex"
+	"fmt"
 	"log/slog"
+	"maps"
 	"net/http"
-	"slices"
 	"strings"
-	"time"
 
 	"github.com/hillcrest-clearing/quorate/client"
+	"github.com/hillcrest-clearing/quorate/internal/audit"
 	"github.com/hillcrest-clearing/quorate/internal/keyfile"
+	"github.com/hillcrest-clearing/quorate/internal/publish"
 )
 
-// role is what a request may do. Each role includes the lower ones.
-type role int
+// tokenHash is the SHA-256 of a token. The time of a lookup by it reveals nothing about an accepted token.
+type tokenHash = [sha256.Size]byte
 
-const (
-	rolePublic role = iota
-	roleRead
-	rolePublish
-)
-
-// tokenHashes hold the SHA-256 of each token, so that comparisons do not reveal a token's length.
-type tokenHashes [][sha256.Size]byte
-
-// containsHash takes the same time for every value of hash.
-func (t tokenHashes) containsHash(hash *[sha256.Size]byte) bool {
-	isFound := 0
-	for index := range t {
-		isFound |= subtle.ConstantTimeCompare(t[index][:], hash[:])
-	}
-	return isFound == 1
+// token is an accepted line of a token file. It is immutable.
+type token struct {
+	keyfile.Rights
+	isReadOnly bool
+	// fingerprint tells the tokens of one name apart. client.Name is Name, or else "#" and fingerprint.
+	fingerprint string
+	client      publish.Client
 }
 
-func hashTokens(tokens []string) (hashes tokenHashes) {
-	for _, token := range tokens {
-		hashes = append(hashes, sha256.Sum256([]byte(token)))
+func newToken(hash tokenHash, rights keyfile.Rights, isReadOnly bool, log *audit.Log) *token {
+	t := &token{Rights: rights, isReadOnly: isReadOnly, fingerprint: hex.EncodeToString(hash[:4])}
+	t.client.Name = cmp.Or(t.Name, "#"+t.fingerprint)
+	t.client.RecordSequences = func(first, last uint64) {
+		log.AddEntry(t.labelEntry(audit.Entry{Event: audit.EventPublish, FirstSequence: first, LastSequence: last}))
 	}
-	return hashes
+	return t
+}
+
+// labelEntry returns entry with the name and the fingerprint of t, which may be nil.
+func (t *token) labelEntry(entry audit.Entry) audit.Entry {
+	if t != nil {
+		entry.Token, entry.Fingerprint = t.Name, t.fingerprint
+	}
+	return entry
+}
+
+func (t *token) describeRights() string {
+	if t.isReadOnly {
+		return strings.TrimSpace("read_token_file " + t.FormatAttributes())
+	}
+	return strings.TrimSpace("token_file " + t.FormatAttributes())
 }
 
 // acceptedTokens are the tokens that the token files currently grant a role.
 type acceptedTokens struct {
-	publish, read tokenHashes
-	// readOnly has the read tokens of all loads since both files were last valid. None of them is in publish,
+	byHash map[tokenHash]*token
+	// readOnly has the read tokens of all loads since both files were last valid. None of them may publish,
 	// or a token of both files would gain that role when the read file becomes unreadable.
-	readOnly tokenHashes
+	readOnly map[tokenHash]bool
 }
 
 // tokenChecker fails closed: it accepts only the valid lines of the files as they are now,
 // and so no token of a file that is missing, unreadable or not private.
 type tokenChecker struct{ *reloader[acceptedTokens] }
 
-func newTokenChecker(tokenFile, readTokenFile string, logger *slog.Logger) (*tokenChecker, error) {
+func newTokenChecker(tokenFile, readTokenFile string, logger *slog.Logger, log *audit.Log) (*tokenChecker, error) {
 	tokens, err := newReloader(logger, func(previous acceptedTokens) (acceptedTokens, error) {
 		publishTokens, readTokens, err := keyfile.ReadNodeTokens(tokenFile, readTokenFile)
-		next := acceptedTokens{publish: hashTokens(publishTokens), read: hashTokens(readTokens), readOnly: hashTokens(readTokens)}
+		next := acceptedTokens{byHash: map[tokenHash]*token{}, readOnly: map[tokenHash]bool{}}
 		if err != nil {
-			for _, hash := range previous.readOnly {
-				if !next.read.containsHash(&hash) {
-					next.readOnly = append(next.readOnly, hash)
-				}
-			}
-			next.publish = slices.DeleteFunc(next.publish, func(hash [sha256.Size]byte) bool { return next.readOnly.containsHash(&hash) })
+			maps.Copy(next.readOnly, previous.readOnly)
 		}
+		for _, line := range readTokens {
+			hash := sha256.Sum256([]byte(line.Secret))
+			next.byHash[hash], next.readOnly[hash] = newToken(hash, line.Rights, true, log), true
+		}
+		for _, line := range publishTokens {
+			if hash := sha256.Sum256([]byte(line.Secret)); !next.readOnly[hash] {
+				next.byHash[hash] = newToken(hash, line.Rights, false, log)
+			}
+		}
+		auditMissingTokens(log, audit.EventTokenRemoved, previous, next)
+		auditMissingTokens(log, audit.EventTokenAdded, next, previous)
 		return next, err
 	})
 	return &tokenChecker{tokens}, err
 }
 
-// authorizeRequest returns a problem unless the token of request has the role required. It may be called
-// again while the request is served, and then fails within reloadInterval of the token's revocation.
-func (t *tokenChecker) authorizeRequest(request *http.Request, required role) error {
-	if required == rolePublic {
-		return nil
+// auditMissingTokens logs event for each of tokens that others lacks, or has with other rights.
+func auditMissingTokens(log *audit.Log, event string, tokens, others acceptedTokens) {
+	for hash, current := range tokens.byHash {
+		if other, rights := others.byHash[hash], current.describeRights(); other == nil || other.describeRights() != rights {
+			log.AddEntry(current.labelEntry(audit.Entry{Event: event, Detail: rights}))
+		}
 	}
-	scheme, token, _ := strings.Cut(request.Header.Get("Authorization"), " ")
-	if !strings.EqualFold(scheme, "Bearer") {
-		return newProblem(client.CodeUnauthorized, "the request has no bearer token: "+
-			"send the header Authorization: Bearer TOKEN, with a line of the node's token file")
-	}
-	hash := sha256.Sum256([]byte(strings.TrimSpace(token)))
-	granted, fileError := t.findRole(&hash, reloadInterval)
-	if granted < required {
-		granted, fileError = t.findRole(&hash, 0) // A token is valid as soon as it is in the file.
-	}
-	switch {
-	case granted == rolePublic && fileError != nil: // fileError names paths, so only the log and the status have it.
-		return newProblem(client.CodeUnauthorized, "the token is not accepted, and a token file of this node is invalid: "+
-			"the node's log and `quorate node --check` name the cause")
-	case granted == rolePublic:
-		return newProblem(client.CodeUnauthorized, "the token is not in this node's token_file or read_token_file")
-	case granted < required:
-		return newProblem(client.CodeForbidden, "the token is read-only: publish with a token of this node's token_file")
-	}
-	return nil
 }
 
-// findRole also returns the error of the token files, if any.
-func (t *tokenChecker) findRole(hash *[sha256.Size]byte, maxAge time.Duration) (role, error) {
-	switch tokens, err := t.getValue(maxAge); {
-	case tokens.publish.containsHash(hash):
-		return rolePublish, err
-	case tokens.read.containsHash(hash):
-		return roleRead, err
-	default:
-		return rolePublic, err
+// authorizeRequest returns the token of request, or nil, and a problem unless that has the role required. It may be called
+// again while the request is served, and then fails within reloadInterval of the token's revocation.
+func (t *tokenChecker) authorizeRequest(request *http.Request, required role) (*token, error) {
+	if required == rolePublic {
+		return nil, nil
 	}
+	scheme, secret, _ := strings.Cut(request.Header.Get("Authorization"), " ")
+	if !strings.EqualFold(scheme, "Bearer") {
+		return nil, newProblem(client.CodeUnauthorized, "the request has no bearer token: "+
+			"send the header Authorization: Bearer TOKEN, with a token of the node's token file")
+	}
+	hash := sha256.Sum256([]byte(strings.TrimSpace(secret)))
+	tokens, _ := t.getValue(reloadInterval)
+	if found := tokens.byHash[hash]; found != nil && found.checkRole(required) == nil {
+		return found, nil
+	}
+	tokens, fileError := t.getValue(0) // A token is valid as soon as it is in the file.
+	switch found := tokens.byHash[hash]; {
+	case found != nil:
+		return found, found.checkRole(required)
+	case fileError != nil: // fileError names paths, so only the log and the status have it.
+		return nil, newProblem(client.CodeUnauthorized, "the token is not accepted, and a token file of this node is invalid: "+
+			"the node's log and `quorate node --check` name the cause")
+	}
+	return nil, newProblem(client.CodeUnauthorized, "the token is not in this node's token_file or read_token_file")
+}
+
+// auditRequest logs a request that its token does not permit, a write that has failed, and any request of roleOperate.
+// err is the result of the request, and sender may be nil.
+func (s *Server) auditRequest(endpoint *endpoint, request *http.Request, sender *token, err error) {
+	if err == nil && endpoint.role != roleOperate {
+		return
+	}
+	entry := audit.Entry{Event: audit.EventRequest, Address: request.RemoteAddr}
+	if err != nil {
+		problem := toProblem(err, client.CodeInternalError)
+		if endpoint.method == http.MethodGet && problem.Status != http.StatusUnauthorized && problem.Status != http.StatusForbidden {
+			return
+		}
+		entry.Event, entry.Code, entry.Detail = audit.EventRefusal, string(problem.Code), fmt.Sprintf("%.500s", problem.Detail)
+	}
+	entry.Request = fmt.Sprintf("%s %.200s", request.Method, request.URL.Path)
+	s.audit.AddEntry(sender.labelEntry(entry))
 }

@@ -6,10 +6,12 @@ import (
 	"context"
 	"errors"
 	"os"
+	"path/filepath"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/hillcrest-clearing/quorate/internal/api"
+	"github.com/hillcrest-clearing/quorate/internal/audit"
 	"github.com/hillcrest-clearing/quorate/internal/config"
 	"github.com/hillcrest-clearing/quorate/internal/counter"
 	"github.com/hillcrest-clearing/quorate/internal/node"
@@ -85,6 +87,7 @@ func newAPIConfig(settings *config.Node, environment Environment) api.Config {
 		Logger:             environment.Logger,
 		TokenFile:          settings.TokenFile,
 		ReadTokenFile:      settings.ReadTokenFile,
+		AuditDirectory:     filepath.Join(settings.DataDirectory, audit.DirectoryName),
 		TLSCertificateFile: settings.TLSCertificateFile,
 		TLSKeyFile:         settings.TLSKeyFile,
 	}

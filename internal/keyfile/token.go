@@ -1,7 +1,7 @@
 package keyfile
 
 import (
-	"crypto/rand"
+	"cmp"
 	"errors"
 	"fmt"
 	"os"
@@ -11,28 +11,32 @@ import (
 	"github.com/hillcrest-clearing/quorate/internal/textfile"
 )
 
-// A token file has one token a line. A word that starts with # begins a comment, which ends with its line.
+// A token file has one token a line, which its Rights may follow. A word that starts with # begins a comment, which ends with its line.
 
 // A node accepts a token only if it has these many characters, and these many distinct ones.
 const minTokenLength, minDistinctCharacterCount = 16, 6
 
-// CreateTokenFile writes one random token to a new private file. It never overwrites a file.
-func CreateTokenFile(path string) error {
-	return textfile.Create(path, []byte(rand.Text()+"\n"), textfile.PrivateMode)
+// Token is one line of a token file.
+type Token struct {
+	Secret string
+	Rights
 }
 
 // ReadTokens returns the tokens at path for a client, which sends the first. There is at least one.
-func ReadTokens(path string) ([]string, error) {
+func ReadTokens(path string) (secrets []string, err error) {
 	tokens, err := readValidTokens(path, validateTokenSyntax)
 	if err != nil {
 		return nil, err
 	}
-	return tokens, nil
+	for _, token := range tokens {
+		secrets = append(secrets, token.Secret)
+	}
+	return secrets, nil
 }
 
 // readAcceptedTokens returns the tokens at path that a node accepts: none unless the file passes
 // CheckPrivate, and no weak one. If only some lines are invalid, it returns the other tokens with the error.
-func readAcceptedTokens(path string) ([]string, error) {
+func readAcceptedTokens(path string) ([]Token, error) {
 	if info, err := os.Stat(path); err == nil && !info.Mode().IsRegular() { // Opening a FIFO would block.
 		return nil, fmt.Errorf("%s is not a regular file", path)
 	}
@@ -42,39 +46,6 @@ func readAcceptedTokens(path string) ([]string, error) {
 	return readValidTokens(path, validateTokenStrength)
 }
 
-// AddToken inserts a random token as the first line at path, and returns the previous token count.
-func AddToken(path string) (previousCount int, err error) {
-	return editTokenLines(path, func(lines []string) []string { return slices.Insert(lines, 0, rand.Text()+"\n") })
-}
-
-// PruneTokens removes each line at path that has a token, except the first, and returns the previous token count.
-func PruneTokens(path string) (previousCount int, err error) {
-	return editTokenLines(path, func(lines []string) []string {
-		end := slices.IndexFunc(lines, hasToken) + 1
-		return slices.Concat(lines[:end], slices.DeleteFunc(lines[end:], hasToken))
-	})
-}
-
-func editTokenLines(path string, edit func(lines []string) []string) (previousCount int, err error) {
-	if err := CheckPrivate(path); err != nil {
-		return 0, err
-	}
-	lines, err := readLines(path)
-	if err != nil {
-		return 0, err
-	}
-	for _, line := range lines {
-		if hasToken(line) {
-			previousCount++
-		}
-	}
-	lines = edit(lines)
-	if !slices.ContainsFunc(lines, hasToken) {
-		return 0, newNoTokenError(path)
-	}
-	return previousCount, textfile.Replace(path, []byte(strings.Join(lines, "")))
-}
-
 // readLines keeps the line terminators.
 func readLines(path string) ([]string, error) {
 	text, err := textfile.Read(path)
@@ -82,22 +53,28 @@ func readLines(path string) ([]string, error) {
 }
 
 // readValidTokens returns the tokens that pass validate, and an error for the first line that does not.
-func readValidTokens(path string, validate func(token string) error) (tokens []string, firstError error) {
+// A token on several lines with different rights is invalid on all of them.
+func readValidTokens(path string, validate func(token string) error) (tokens []Token, firstError error) {
 	lines, err := readLines(path)
 	if err != nil {
 		return nil, err
 	}
+	attributesBySecret, isInvalid := map[string]string{}, map[string]bool{}
 	for index, line := range lines {
-		token := stripComment(line)
-		if token == "" {
+		if !hasToken(line) {
 			continue
 		}
-		if err := validate(token); err == nil {
-			tokens = append(tokens, token)
-		} else if firstError == nil {
-			firstError = fmt.Errorf("%s: line %d %w", path, index+1, err)
+		token, err := parseToken(line, validate)
+		attributes := token.FormatAttributes()
+		if previous, isRepeated := attributesBySecret[token.Secret]; isRepeated && err == nil && previous != attributes {
+			err = errors.New("repeats an earlier token with other rights, expected one line for each token")
+		}
+		attributesBySecret[token.Secret], tokens = attributes, append(tokens, token)
+		if err != nil {
+			isInvalid[token.Secret], firstError = true, cmp.Or(firstError, fmt.Errorf("%s: line %d %w", path, index+1, err))
 		}
 	}
+	tokens = slices.DeleteFunc(tokens, func(token Token) bool { return isInvalid[token.Secret] })
 	if len(tokens) == 0 && firstError == nil {
 		return nil, newNoTokenError(path)
 	}
@@ -108,15 +85,23 @@ func newNoTokenError(path string) error {
 	return fmt.Errorf("%s has no token, expected one token a line: `quorate token add %s` adds one", path, path)
 }
 
-func stripComment(line string) string {
+// listWords returns those before the comment of line.
+func listWords(line string) []string {
 	words := strings.Fields(line)
 	if index := slices.IndexFunc(words, func(word string) bool { return word[0] == '#' }); index >= 0 {
-		words = words[:index]
+		return words[:index]
 	}
-	return strings.Join(words, " ")
+	return words
 }
 
-func hasToken(line string) bool { return stripComment(line) != "" }
+func hasToken(line string) bool { return len(listWords(line)) > 0 }
+
+// parseToken requires hasToken. It sets Secret even with an error.
+func parseToken(line string, validate func(token string) error) (Token, error) {
+	words := listWords(line)
+	rights, err := parseRights(words[1:])
+	return Token{Secret: words[0], Rights: rights}, cmp.Or(err, validate(words[0]))
+}
 
 func validateTokenSyntax(token string) error {
 	if strings.ContainsFunc(token, func(character rune) bool { return character <= ' ' || character > '~' }) {

@@ -8,7 +8,7 @@ import (
 
 // ReadNodeTokens returns the tokens that a node accepts from its token_file and its read_token_file, which may be "".
 // With an error, the results still hold the tokens that are valid. A token of both files may only read.
-func ReadNodeTokens(tokenFile, readTokenFile string) (publishTokens, readTokens []string, err error) {
+func ReadNodeTokens(tokenFile, readTokenFile string) (publishTokens, readTokens []Token, err error) {
 	var errs []error
 	if publishTokens, err = readAcceptedTokens(tokenFile); err != nil {
 		errs = append(errs, fmt.Errorf("token_file: %w", err))
@@ -18,11 +18,11 @@ func ReadNodeTokens(tokenFile, readTokenFile string) (publishTokens, readTokens 
 			errs = append(errs, fmt.Errorf("read_token_file: %w", err))
 		}
 	}
-	sortedReadTokens, publishCount := slices.Sorted(slices.Values(readTokens)), len(publishTokens)
-	publishTokens = slices.DeleteFunc(publishTokens, func(token string) bool {
-		_, isReadToken := slices.BinarySearch(sortedReadTokens, token)
-		return isReadToken
-	})
+	isReadToken, publishCount := map[string]bool{}, len(publishTokens)
+	for _, token := range readTokens {
+		isReadToken[token.Secret] = true
+	}
+	publishTokens = slices.DeleteFunc(publishTokens, func(token Token) bool { return isReadToken[token.Secret] })
 	if len(publishTokens) < publishCount {
 		errs = append(errs, fmt.Errorf("read_token_file %s shares a token with token_file %s: remove it from one of them",
 			readTokenFile, tokenFile))

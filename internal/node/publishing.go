@@ -41,8 +41,10 @@ func (n *Node) BeginPublish(ctx context.Context) (_ context.Context, endPublish 
 // IsPending is that of publish.Publisher.
 func (n *Node) IsPending(id string) (bool, error) { return n.publisher.IsPending(id) }
 
-// IsOverloaded reports whether Publish would now refuse any new content as an overload.
-func (n *Node) IsOverloaded() bool { return n.publisher.IsQueueFull() && n.GetHealth().CanPublish }
+// IsOverloaded reports whether Publish would now refuse any new content of client as an overload.
+func (n *Node) IsOverloaded(client *publish.Client) bool {
+	return n.publisher.IsQueueFull(client) && n.GetHealth().CanPublish
+}
 
 func (m publishingMember) GetState() publish.State {
 	driver := m.node.driver

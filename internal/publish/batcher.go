@@ -80,14 +80,6 @@ func (p *Publisher) prepareBatch(segments []segment, incarnation uint64) EngineI
 	}
 }
 
-// hasPrefix reports whether the queue still starts with segments, a result of peekSegments.
-func (p *Publisher) hasPrefix(segments []segment) bool {
-	hasSameStart := func(queued, peeked segment) bool {
-		return queued.request == peeked.request && queued.from == peeked.from && queued.to >= peeked.to
-	}
-	return len(p.queue) >= len(segments) && slices.EqualFunc(p.queue[:len(segments)], segments, hasSameStart)
-}
-
 // refuseUnsent refuses request if it is queued and none of it was ever sent.
 func (p *Publisher) refuseUnsent(request *request) {
 	p.mutex.Lock()
@@ -102,7 +94,7 @@ func (p *Publisher) removeSegments(request *request) (itemCount int) {
 	p.queue = slices.DeleteFunc(p.queue, func(queued segment) bool {
 		if queued.request == request {
 			itemCount += queued.to - queued.from
-			p.queuedBytes.Add(-int64(len(queued.getBytes())))
+			p.addQueuedBytes(request.flow, -len(queued.getBytes()))
 		}
 		return queued.request == request
 	})
@@ -117,8 +109,7 @@ func (p *Publisher) withdrawStaleRequests(now evidence.Interval) {
 	}
 }
 
-// peekSegments returns the longest prefix of the queue within window.TargetSize, or else
-// the first bulletin if that is within window.MaxSize.
+// peekSegments is selectSegments after the removal of what has expired or is stale.
 func (p *Publisher) peekSegments(window broadcast.Window) []segment {
 	now, hasTime := p.config.Member.GetInterval()
 	if !hasTime {
@@ -128,35 +119,5 @@ func (p *Publisher) peekSegments(window broadcast.Window) []segment {
 	defer p.mutex.Unlock()
 	p.dropExpired(now.Latest.Add(window.LeadTime))
 	p.withdrawStaleRequests(now)
-	if len(p.queue) == 0 {
-		return nil
-	}
-	first := segment{request: p.queue[0].request, from: p.queue[0].from, to: p.queue[0].from + 1}
-	maxSize := min(max(window.TargetSize, len(first.getBytes())), window.MaxSize)
-	var segments []segment
-	for _, queued := range p.queue {
-		prefix, rest := queued.splitPrefix(maxSize)
-		if !prefix.isEmpty() {
-			segments = append(segments, prefix)
-			maxSize -= len(prefix.getBytes())
-		}
-		if !rest.isEmpty() {
-			break
-		}
-	}
-	return segments
-}
-
-// recordBatch moves segments, a result of peekSegments, from the queue to batch.
-func (p *Publisher) recordBatch(batch *evidence.Batch, segments []segment) {
-	p.batches[batch.Digest] = segments
-	for _, sent := range segments {
-		sent.request.isSent = true
-		p.queuedBytes.Add(-int64(len(sent.getBytes())))
-		p.queue[0].from = sent.to
-		if p.queue[0].isEmpty() {
-			p.queue[0] = segment{}
-			p.queue = p.queue[1:]
-		}
-	}
+	return p.selectSegments(window)
 }

@@ -79,7 +79,7 @@ func (p *Publisher) dropItem(request *request, index int) {
 	dropped := segment{request, index, index + 1}
 	request.items[index].isDropped = true
 	request.droppedCount++
-	p.queuedBytes.Add(-int64(len(dropped.getBytes())))
+	p.addQueuedBytes(request.flow, -len(dropped.getBytes()))
 	p.droppedCount.Add(1)
 	p.settleSegment(dropped, nil)
 }

@@ -71,7 +71,7 @@ func (p *Publisher) publishOnce(ctx context.Context, call *publishCall, results 
 	contents := call.contents
 	request := &request{
 		firstIndexes: call.firstIndexes, deadlines: call.deadlines, sendTimeout: ComputeSendTimeout(ctx), done: make(chan struct{}),
-		ownedAtArrival: call.ownedAtArrival,
+		ownedAtArrival: call.ownedAtArrival, client: getClient(ctx),
 	}
 	if err := p.reserveIDs(ctx, request); err != nil {
 		return err

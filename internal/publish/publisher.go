@@ -32,6 +32,7 @@ type Publisher struct {
 	requests   map[*request]struct{}
 	queue      []segment
 	queueLimit queueLimit
+	shares     fairShares
 	// firstDeadline is at most the not_after of each queued bulletin. None whose not_after is at or before
 	// expiredThrough enters a batch. That bound never falls, so a repetition of a dropped request is dropped too.
 	firstDeadline, expiredThrough evidence.Time
@@ -43,6 +44,7 @@ type Publisher struct {
 func (s *Process) NewPublisher(config Config) *Publisher {
 	return &Publisher{
 		queueLimit:    newQueueLimit(config.Roster.Limits.BlockLifetime),
+		shares:        fairShares{flows: map[string]*flow{}},
 		config:        config,
 		process:       s,
 		handover:      newHandover(),
@@ -91,12 +93,13 @@ func (p *Publisher) enqueueRequest(request *request, generation uint64) error {
 	} else if state.IsFenced {
 		return nodeerror.ErrFenced
 	}
-	if !p.hasCapacity(request.queuedAt, len(request.encoded)) {
+	if request.flow = p.shares.getFlow(request.client.Name); !p.hasCapacity(request.queuedAt, request.flow, len(request.encoded)) {
 		return nodeerror.ErrOverloaded
 	}
 	p.requests[request] = struct{}{}
 	p.queue = append(p.queue, segment{request: request, to: len(request.items)})
-	p.queuedBytes.Add(int64(len(request.encoded)))
+	request.flow.recordArrival(request.queuedAt, len(request.encoded))
+	p.addQueuedBytes(request.flow, len(request.encoded))
 	p.firstDeadline = min(p.firstDeadline, findFirstDeadline(p.queue[len(p.queue)-1:]))
 	p.startExpiryTimer(request)
 	request.sendTimer = time.AfterFunc(request.sendTimeout, func() { p.refuseUnsent(request) })
@@ -104,16 +107,17 @@ func (p *Publisher) enqueueRequest(request *request, generation uint64) error {
 	return nil
 }
 
-// hasCapacity requires the mutex. An empty queue takes a request of any size.
-func (p *Publisher) hasCapacity(now time.Duration, size int) bool {
-	return len(p.queue) == 0 || p.queueLimit.admitRequest(now, p.queue[0].request.queuedAt, p.queuedBytes.Load(), size)
+// hasCapacity requires the mutex. An empty queue takes a request of any size, and a full one still takes one within its share.
+func (p *Publisher) hasCapacity(now time.Duration, owner *flow, size int) bool {
+	return len(p.queue) == 0 || p.queueLimit.admitRequest(now, p.queue[0].request.queuedAt, p.queuedBytes.Load(), size) ||
+		p.isWithinShare(owner, size)
 }
 
-// IsQueueFull reports whether the queue would now refuse any request.
-func (p *Publisher) IsQueueFull() bool {
+// IsQueueFull reports whether the queue would now refuse any request of client.
+func (p *Publisher) IsQueueFull(client *Client) bool {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	return !p.hasCapacity(p.config.Counter.Read(), 0)
+	return !p.hasCapacity(p.config.Counter.Read(), p.shares.getFlow(client.Name), 0)
 }
 
 func (p *Publisher) finishRequest(request *request, err error) {
@@ -178,7 +182,7 @@ func (p *Publisher) RequeueBatches(dropped []*evidence.Batch) {
 		segments = append(segments, p.takeBatch(batch.Digest)...)
 	}
 	for _, requeued := range segments {
-		p.queuedBytes.Add(int64(len(requeued.getBytes())))
+		p.addQueuedBytes(requeued.request.flow, len(requeued.getBytes()))
 	}
 	p.firstDeadline = min(p.firstDeadline, findFirstDeadline(segments))
 	p.queue = append(segments, p.queue...)
@@ -188,6 +192,12 @@ func (p *Publisher) RequeueBatches(dropped []*evidence.Batch) {
 func (p *Publisher) takeBatch(digest evidence.Digest) []segment {
 	segments := p.batches[digest]
 	delete(p.batches, digest)
+	for _, taken := range segments {
+		taken.request.flow.flightBytes -= len(taken.getBytes())
+	}
+	if len(segments) > 0 && len(p.queue) > 0 && len(p.shares.flows) > 1 { // A flow may have waited for its allowance.
+		wait.SendSignal(p.signal)
+	}
 	return segments
 }
 
@@ -203,7 +213,7 @@ func (p *Publisher) FailRequests(refusal error) {
 			p.finishLocked(request, refusal)
 		}
 	}
-	p.queue = nil
+	p.queue, p.shares = nil, fairShares{flows: map[string]*flow{}}
 	p.queuedBytes.Store(0)
 	clear(p.batches)
 }

@@ -14,8 +14,13 @@ import (
 // queueRequest reserves ids and queues one bulletin for each.
 func queueRequest(t *testing.T, queue *Publisher, ids ...string) *request {
 	t.Helper()
+	return queueClientRequest(t, queue, anonymousClient, ids...)
+}
+
+func queueClientRequest(t *testing.T, queue *Publisher, client *Client, ids ...string) *request {
+	t.Helper()
 	contents := buildContents(ids...)
-	queued := &request{sendTimeout: ComputeSendTimeout(t.Context()), done: make(chan struct{})}
+	queued := &request{client: client, sendTimeout: ComputeSendTimeout(t.Context()), done: make(chan struct{})}
 	queued.firstIndexes, _ = indexIDs(contents, nil)
 	for index := range contents {
 		queued.items = append(queued.items, item{contentIndex: index, id: ids[index]})

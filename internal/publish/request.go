@@ -16,6 +16,9 @@ type request struct {
 	// firstIndexes holds the request's ids, which it has reserved until done is closed.
 	firstIndexes map[string]int
 	deadlines    deadlines
+	client       *Client
+	// flow is nil until the request is queued.
+	flow *flow
 	// items are the contents that are new, and encoded is their concatenated encoding.
 	items    []item
 	encoded  []byte

@@ -21,6 +21,8 @@ type Filter struct {
 	// A record's topic must be one of Topics, which are not empty, or start with TopicPrefix.
 	Topics      []string
 	TopicPrefix string
+	// AllowedTopicPrefixes are the reader's rights: the topic must also start with one of them.
+	AllowedTopicPrefixes []string
 	// Ref must be one of the record's references.
 	Ref evidence.Ref
 	// Range, if not nil, selects the records whose interval overlaps it.
@@ -29,7 +31,19 @@ type Filter struct {
 	SkipsUnfetched bool
 }
 
-func (f *Filter) hasTopics() bool { return len(f.Topics) > 0 || f.TopicPrefix != "" }
+func (f *Filter) hasTopics() bool { return len(f.Topics) > 0 || f.hasTopicPrefixes() }
+
+func (f *Filter) hasTopicPrefixes() bool { return len(f.listTopicPrefixes()) > 0 }
+
+// listTopicPrefixes returns prefixes that, together with Topics, cover the topic of each match.
+func (f *Filter) listTopicPrefixes() []string {
+	if f.TopicPrefix != "" {
+		return []string{f.TopicPrefix}
+	} else if len(f.Topics) > 0 {
+		return nil
+	}
+	return f.AllowedTopicPrefixes
+}
 
 // OmitsSequences reports whether f can select a sender's record without selecting the previous one.
 func (f *Filter) OmitsSequences() bool {
@@ -37,7 +51,11 @@ func (f *Filter) OmitsSequences() bool {
 }
 
 func (f *Filter) matchesTopic(topic string) bool {
-	return !f.hasTopics() || slices.Contains(f.Topics, topic) || f.TopicPrefix != "" && strings.HasPrefix(topic, f.TopicPrefix)
+	isPrefix := func(prefix string) bool { return strings.HasPrefix(topic, prefix) }
+	if len(f.AllowedTopicPrefixes) > 0 && !slices.ContainsFunc(f.AllowedTopicPrefixes, isPrefix) {
+		return false
+	}
+	return len(f.Topics) == 0 && f.TopicPrefix == "" || slices.Contains(f.Topics, topic) || f.TopicPrefix != "" && isPrefix(f.TopicPrefix)
 }
 
 func (f *Filter) matchesBulletin(record *linkRecord, bulletin *evidence.Bulletin) bool {
@@ -55,7 +73,7 @@ func (f *Filter) selectTerms(a *archive, first, end uint64) (terms []index.Term,
 		return []index.Term{index.KindID | a.hashLabel(f.ID)}, end, nil
 	}
 	isCurrent := true
-	if f.Ref.Sender != "" || f.Key != "" || f.TopicPrefix != "" {
+	if f.Ref.Sender != "" || f.Key != "" || f.hasTopicPrefixes() {
 		isCurrent, end = a.limitToIndexVersion(first, end)
 	}
 	switch {
@@ -63,7 +81,7 @@ func (f *Filter) selectTerms(a *archive, first, end uint64) (terms []index.Term,
 		return []index.Term{index.KindRef | a.hashRef(f.Ref)}, end, nil
 	case isCurrent && f.Key != "":
 		return []index.Term{index.KindKey | a.hashLabel(f.Key)}, end, nil
-	case f.hasTopics() && (isCurrent || f.TopicPrefix == ""):
+	case f.hasTopics() && (isCurrent || !f.hasTopicPrefixes()):
 		if terms, err = f.listTopicTerms(a, first); err != nil || terms != nil {
 			return terms, end, err
 		}

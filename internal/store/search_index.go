@@ -100,12 +100,19 @@ func (f *Filter) visitTopicHashes(a *archive, firstOrdinal uint64, visit func(ha
 	for _, topic := range f.Topics {
 		visit(a.hashLabel(topic))
 	}
-	if f.TopicPrefix == "" {
-		return nil
+	for _, prefix := range f.listTopicPrefixes() {
+		if err := a.visitPrefixHashes(prefix, firstOrdinal, visit); err != nil {
+			return err
+		}
 	}
+	return nil
+}
+
+// visitPrefixHashes is visitTopicHashes for the topics that start with prefix.
+func (a *archive) visitPrefixHashes(prefix string, firstOrdinal uint64, visit func(hash index.Term) bool) error {
 	const hashMask = 1<<index.LabelHashBits - 1
-	firstTerm, firstKey := encodeTopicName(f.TopicPrefix, 0)
-	lastTerm, lastKey := encodeTopicName(f.TopicPrefix, math.MaxUint8)
+	firstTerm, firstKey := encodeTopicName(prefix, 0)
+	lastTerm, lastKey := encodeTopicName(prefix, math.MaxUint8)
 	visitName := func(term index.Term, key, _ uint64) bool {
 		return term < firstTerm || term > lastTerm || key < firstKey || key > lastKey|hashMask || visit(index.Term(key&hashMask))
 	}

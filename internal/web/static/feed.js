@@ -2,6 +2,7 @@
 // The list of the newest bulletins. It follows the senders' sequences in the node's status,
 // so its requests, memory and rendering cost do not depend on the delivery rate.
 
+import { Problem } from "./api.js";
 import { createBulletinItem } from "./bulletin.js";
 import { getElement, updateNotice, updatePill } from "./dom.js";
 import { formatError } from "./format.js";
@@ -35,6 +36,8 @@ export class Feed {
   #lacksSkipped = false;
   /** The number of the oldest rows in which bulletins below a lost one may belong. */
   #uncertainRowCount = 0;
+  /** True once the node has refused a bulletin because of the token's read topics. */
+  #hasReadTopics = false;
   #isLoading = false;
   #isPaused = false;
   #isConnected = true;
@@ -113,7 +116,7 @@ export class Feed {
     }));
     const newRanges = ranges.filter((range) => range.firstSequence <= range.lastSequence);
     const loader = (this.#failedLoader = new BulletinLoader(this.#client, status, this.#failedLoader));
-    const bulletins = await loadNewestBulletins(loader, newRanges, MAX_BULLETIN_COUNT);
+    const bulletins = await this.#loadBulletins(loader, newRanges, isRestart);
     this.#failedLoader = undefined;
     if (this.#isPaused) return;
     if (isRestart) this.#list.replaceChildren();
@@ -123,6 +126,24 @@ export class Feed {
     const remainingRowCount = isRestart ? 0 : Math.max(0, this.#uncertainRowCount - prependedCount);
     this.#uncertainRowCount = loader.hasLost ? MAX_BULLETIN_COUNT : remainingRowCount;
     this.#shown = { status, requestTime, generation };
+  }
+
+  /**
+   * Returns the bulletins to add, newest first. A token with read topics cannot follow sequences, so it searches.
+   * @param {BulletinLoader} loader
+   * @param {Parameters<typeof loadNewestBulletins>[1]} ranges
+   * @param {boolean} isRestart
+   */
+  async #loadBulletins(loader, ranges, isRestart) {
+    try {
+      if (!this.#hasReadTopics || ranges.length === 0) return await loadNewestBulletins(loader, ranges, MAX_BULLETIN_COUNT);
+    } catch (error) {
+      if (!(error instanceof Problem && error.status === 403)) throw error;
+      this.#hasReadTopics = true;
+    }
+    const page = await this.#client.queryBulletins(new URLSearchParams({ order: "time_desc", limit: `${MAX_BULLETIN_COUNT}` }));
+    const shown = isRestart ? [] : [...this.#list.children].map((item) => this.#bulletinByItem.get(item));
+    return page.bulletins.filter(({ sender, sequence }) => !shown.some((other) => other?.sender === sender && other.sequence === sequence));
   }
 
   /**

@@ -1,0 +1,76 @@
+package audit
+
+import (
+	"bytes"
+	"errors"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"time"
+
+	"github.com/hillcrest-clearing/quorate/internal/textfile"
+)
+
+// dayFile is the open file of one UTC day.
+type dayFile struct {
+	*os.File
+	// isNew is true if the file's name may not be durable.
+	isNew bool
+}
+
+// syncAndClose does nothing if f is nil.
+func (f *dayFile) syncAndClose() error {
+	if f == nil {
+		return nil
+	}
+	err := errors.Join(f.Sync(), f.Close())
+	if f.isNew {
+		err = errors.Join(err, textfile.SyncParent(f.Name()), textfile.SyncParent(filepath.Dir(f.Name())))
+	}
+	return err
+}
+
+// fileWriter opens the current day's file again after each sync, so an operator may move any file away.
+type fileWriter struct {
+	directory string
+	// file is nil if it is not open.
+	file *dayFile
+}
+
+// writeLines returns, with an error, the lines that are not written whole.
+func (w *fileWriter) writeLines(lines []byte) (remainder []byte, err error) {
+	if w.file == nil {
+		if w.file, err = openDayFile(w.directory); err != nil {
+			return lines, err
+		}
+	}
+	size, err := w.file.Write(lines)
+	if err != nil {
+		err, w.file = errors.Join(err, w.file.syncAndClose()), nil
+	}
+	return lines[bytes.LastIndexByte(lines[:size], '\n')+1:], err
+}
+
+// openDayFile also terminates a line that a power loss or a full disk has truncated.
+func openDayFile(directory string) (*dayFile, error) {
+	if err := os.Mkdir(directory, textfile.PrivateDirectoryMode); err != nil && !errors.Is(err, fs.ErrExist) {
+		return nil, err
+	}
+	path := filepath.Join(directory, time.Now().UTC().Format(time.DateOnly)+".jsonl")
+	file, err := os.OpenFile(path, os.O_RDWR|os.O_APPEND|os.O_CREATE, textfile.PrivateMode)
+	if err != nil {
+		return nil, err
+	}
+	lastByte := []byte{'\n'}
+	info, err := file.Stat()
+	if err == nil && info.Size() > 0 {
+		_, err = file.ReadAt(lastByte, info.Size()-1)
+	}
+	if err == nil && lastByte[0] != '\n' {
+		_, err = file.WriteString("\n")
+	}
+	if err != nil {
+		return nil, errors.Join(err, file.Close())
+	}
+	return &dayFile{File: file, isNew: info.Size() == 0}, nil
+}
