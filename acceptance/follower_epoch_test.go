@@ -131,20 +131,34 @@ func TestUpstreamCannotReplayARolledBackRecovery(t *testing.T) {
 	oldPaths := backUpNodes(t, c.nodes...)
 	halt := c.nodes[0].publishBulletin(t, object{"body": "halt"}, http.StatusCreated)
 	c.nodes[1].waitForRecords(t, halt)
-	var rosters [][]byte
-	for _, backupPaths := range [][]string{oldPaths, backUpNodes(t, c.nodes...)} {
+	newPaths := backUpNodes(t, c.nodes...)
+	restoreGroup := func(backupPaths []string) {
 		restoreNodes(t, backupPaths, c.nodes...)
 		startNodes(t, c.nodes...)
 		waitForEpoch(t, 2, c.nodes...)
-		rosters = append(rosters, c.nodes[1].waitForSuccess(t, "/v1/roster").body)
 	}
-	c.nodes[1].waitForRecords(t, halt)
-	u := startFaultyUpstream(t, c.nodes[1], replayRoster(rosters[0]))
+	var replay upstreamFault
+	u := startFaultyUpstream(t, c.nodes[1], func(u *faultyUpstream, response http.ResponseWriter, request *http.Request) bool {
+		return replay(u, response, request)
+	})
+	witness := startFollower(t, c, "witness", u.node)
+	restoreGroup(oldPaths)
+	waitForEpoch(t, 2, witness)
+	checkProblem(t, witness.sendUntilAccepted(t, halt.getPath(), ""), http.StatusGone, "not_stored")
+	terminateNode(t, witness)
+	replay = replayRoster(c.nodes[1].waitForSuccess(t, "/v1/roster").body)
 	u.startFault()
-	n := newFollower(t, c, "follower", u.node)
-	startNodes(t, n)
-	n.waitForProblem(t, "upstream_failed")
-	checkProblem(t, n.sendRequest(halt.getPath(), ""), http.StatusServiceUnavailable, "no_quorum", "catching_up")
+	restoreGroup(newPaths)
+	c.nodes[1].waitForRecords(t, halt)
+
+	followers := []*node{witness, newFollower(t, c, "new", u.node)}
+	startNodes(t, followers...)
+	for _, n := range followers {
+		n.waitForProblem(t, "upstream_failed")
+		checkProblem(t, n.sendRequest(halt.getPath(), ""), http.StatusServiceUnavailable, "no_quorum", "catching_up")
+	}
 	u.isFaulty.Store(false)
-	n.waitForRecords(t, halt)
+	for _, n := range followers {
+		n.waitForRecords(t, halt)
+	}
 }

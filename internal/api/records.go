@@ -71,6 +71,8 @@ func readFromHistory[T any](
 	switch result, err = read(sender, sequence); {
 	case errors.Is(err, store.ErrNotFound) && query.completeness == nil:
 		err = errMustConfirm
+	case history.IsLoss(err) && s.follower != nil && query.completeness == nil:
+		err = errMustConfirm // A restore of the group can roll a recovery back, and leaves the disks of followers as they are.
 	case errors.Is(err, store.ErrNotFound):
 		err = newNotDeliveredProblem(name, sequence, query.completeness)
 	case err != nil:
