@@ -8,7 +8,8 @@ import (
 )
 
 // RemoveOtherBranches returns links without each sender of which one is proven not to lie on the group's chain, or is unproven
-// and fewer than q-1 peers have replied. An unproven link otherwise stays, since one honest member may have its only copy.
+// and fewer than q-1 peers have replied without contradicting it. An unproven link otherwise stays, since one honest member
+// may have its only copy, and f faulty peers leave q-1 others.
 // Each sender's links form a chain in ascending order. The usual cost is one query, about the last link of each.
 // ends is nil in an open epoch, and otherwise as in SelectProven.
 func (p *Prover) RemoveOtherBranches(
@@ -22,12 +23,13 @@ func (p *Prover) RemoveOtherBranches(
 	}
 	// A branch can be longer than the group's chain, so a binary search finds the last link that the peers can compare.
 	for round := 0; len(undecided) > 0; round++ {
-		heights, result := map[int]uint64{}, &findings{digests: map[int]evidence.Digest{}, claimed: map[int]evidence.Digest{}}
+		heights := map[int]uint64{}
+		result := &findings{digests: map[int]evidence.Digest{}, claimed: map[int]evidence.Digest{}, isUnopposed: map[int]bool{}}
 		for sender, chain := range undecided {
 			probe := chain[selectProbe(round, len(chain))]
 			heights[sender], result.claimed[sender] = probe.Height, probe.Digest
 		}
-		if p.runSearches(ctx, epoch, heights, result); !result.isAnswered {
+		if p.runSearches(ctx, epoch, heights, result); !result.isDecided() {
 			result.isTracing = true // One peer suffices for a trace.
 			p.runSearches(ctx, epoch, heights, result)
 		}
@@ -36,7 +38,7 @@ func (p *Prover) RemoveOtherBranches(
 			switch digest, isProven := result.digests[sender]; {
 			case isProven && digest == result.claimed[sender]:
 				chain = chain[index+1:]
-			case !isProven && result.isAnswered:
+			case !isProven && result.isUnopposed[sender]:
 				chain = chain[:index]
 			default:
 				chain, isRemoved[sender] = nil, true
@@ -47,6 +49,16 @@ func (p *Prover) RemoveOtherBranches(
 		}
 	}
 	return slices.DeleteFunc(slices.Clone(links), func(link evidence.Delivery) bool { return isRemoved[link.Ready.Sender] })
+}
+
+// isDecided reports whether each claimed sender has a proven digest or is unopposed.
+func (f *findings) isDecided() bool {
+	for sender := range f.claimed {
+		if _, isProven := f.digests[sender]; !isProven && !f.isUnopposed[sender] {
+			return false
+		}
+	}
+	return true
 }
 
 // selectProbe returns the index of the last of linkCount links in round 0, of the first in round 1, and then of the middle one.

@@ -2,6 +2,7 @@ package chainproof
 
 import (
 	"testing"
+	"testing/synctest"
 
 	"github.com/hillcrest-clearing/quorate/evidence"
 )
@@ -18,6 +19,7 @@ func TestOnlyARefutedBranchIsRemoved(t *testing.T) {
 		"shorter branch":       {discarded[:30], [][]evidence.Delivery{discarded, genuine, genuine, genuine}, 0},
 		"longer branch":        {discarded, [][]evidence.Delivery{discarded, genuine, genuine, genuine, nil, nil}, 0},
 		"too few peers":        {discarded, [][]evidence.Delivery{discarded, empty, empty}, 0},
+		"one unreachable peer": {discarded[:30], [][]evidence.Delivery{discarded, discarded, genuine, genuine, empty}, 0},
 		"one holder":           {genuine, [][]evidence.Delivery{genuine, empty, empty, empty, nil, nil}, 40},
 		"f peers contradict":   {genuine, [][]evidence.Delivery{discarded, discarded, genuine, empty, empty, empty}, 40},
 		"few peers have a tip": {genuine, [][]evidence.Delivery{genuine, genuine[:30], genuine[:25], genuine[:9], nil, nil}, 40},
@@ -28,4 +30,16 @@ func TestOnlyARefutedBranchIsRemoved(t *testing.T) {
 			t.Errorf("%s: %d links remain, expected %d", name, count, each.expectedCount)
 		}
 	}
+}
+
+// q-1 peers reply, f with each branch. The two that would refute the discarded one exceed the timeout.
+func TestTimeoutAcceptsNoContradictedLink(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		genuine, discarded := buildChain(nil, 30, 1), buildChain(nil, 30, 2)
+		f := newFixture(t, genuine, discarded, discarded, genuine, genuine, nil, nil)
+		f.heads = nil
+		if count := len(f.prover.RemoveOtherBranches(t.Context(), f.epoch, discarded[29:], nil)); count != 0 {
+			t.Errorf("%d links remain, expected 0", count)
+		}
+	})
 }

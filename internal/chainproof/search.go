@@ -23,8 +23,8 @@ type findings struct {
 	digests map[int]evidence.Digest
 	// claimed is nil, or has the digests of fetched links. A search then ends once q-1 peers have replied and none contradicts.
 	claimed map[int]evidence.Digest
-	// isAnswered is true once q-1 peers have replied.
-	isAnswered bool
+	// isUnopposed is non-nil with claimed. It has the unproven senders for which q-1 peers have replied without another digest.
+	isUnopposed map[int]bool
 	// isTracing is true if the first query of a search already asks for the entries above the targets.
 	isTracing bool
 }
@@ -83,7 +83,6 @@ func (s *search) askPeers(ctx context.Context) (hasAdvanced bool) {
 				delete(isPending, peer)
 			}
 		}
-		s.isAnswered = s.isAnswered || len(hasReplied) >= s.quorumSize-1
 		needsProof := s.claimed == nil || s.isContradicted()
 		if !needsProof && len(hasReplied) >= s.quorumSize-1 {
 			break
@@ -103,17 +102,33 @@ func (s *search) askPeers(ctx context.Context) (hasAdvanced bool) {
 			version, hasAdvanced = version+1, true
 		}
 	}
+	s.recordUnopposed(len(hasReplied))
 	return hasAdvanced
+}
+
+// recordUnopposed updates isUnopposed after the replies of peerCount peers.
+func (s *search) recordUnopposed(peerCount int) {
+	for sender := range s.claimed {
+		if s.targets[sender] != nil && peerCount-s.countContradictions(sender) >= s.quorumSize-1 {
+			s.isUnopposed[sender] = true
+		}
+	}
 }
 
 // isContradicted reports whether a peer has another digest than the claimed one at an unproven height.
 func (s *search) isContradicted() bool {
-	for sender, open := range s.targets {
-		if open.answerCounts[s.claimed[sender]] < len(open.hasAnswered) {
+	for sender := range s.targets {
+		if s.countContradictions(sender) > 0 {
 			return true
 		}
 	}
 	return false
+}
+
+// countContradictions returns the number of peers that have another digest than the claimed one at the target of sender.
+func (s *search) countContradictions(sender int) int {
+	open := s.targets[sender]
+	return len(open.hasAnswered) - open.answerCounts[s.claimed[sender]]
 }
 
 func (s *search) buildQuery(isTracing bool) []byte {

@@ -172,11 +172,12 @@ func (c *cluster) startWithFirstBackfillOfLeftOutMember() {
 	}
 }
 
-// Member 0 has an empty disk. The checkpoint is the restored group's, and both branches reach its height.
-func TestStartFromACheckpointTakesNoDiscardedBranchFromOnePeer(t *testing.T) {
-	t.Parallel()
+// newForkedCheckpointCluster starts only member 3. Member 0 has an empty disk. The checkpoint is the restored group's,
+// and both branches reach its height.
+func newForkedCheckpointCluster(t *testing.T) *cluster {
+	t.Helper()
 	c, heads, signedAt := newCluster(t, 4), make([]evidence.Head, 4), evidence.Time(time.Now().Add(-time.Minute).UnixNano())
-	discarded, links, emptied := c.buildBranch("lost"), c.buildBranch("kept"), c.hosts[0]
+	discarded, links := c.buildBranch("lost"), c.buildBranch("kept")
 	heads[0] = links[len(links)-1].GetHead()
 	signed := c.SignCheckpoint(evidence.Interval{Earliest: signedAt, Latest: signedAt}, heads)
 	for _, host := range c.hosts[1:3] {
@@ -184,8 +185,31 @@ func TestStartFromACheckpointTakesNoDiscardedBranchFromOnePeer(t *testing.T) {
 		c.requireNoError(checkpoint.NewLog(c.Roster, host.settings.DataDirectory+"/checkpoints").Append(signed))
 	}
 	c.startLeftOutMember(c.hosts[3], discarded)
-	emptied.settings.CatchUpLimit = 1
+	c.hosts[0].settings.CatchUpLimit = 1
+	return c
+}
+
+func TestStartFromACheckpointTakesNoDiscardedBranchFromOnePeer(t *testing.T) {
+	t.Parallel()
+	c := newForkedCheckpointCluster(t)
+	emptied := c.hosts[0]
 	c.startWithFirstBackfillOfLeftOutMember()
+	c.waitUntil("the skipped height 30", func() bool { return emptied.store.GetSkippedHeight(0) == 30 })
+	c.requireNoError(c.checkKeptRecord(emptied, 29))
+}
+
+// Until member 2 starts, only member 3 supplies links, and only member 1 contradicts them.
+func TestStartFromACheckpointTakesNoBranchThatOneOfTwoPeersContradicts(t *testing.T) {
+	t.Parallel()
+	c := newForkedCheckpointCluster(t)
+	emptied := c.hosts[0]
+	c.hosts[1].dropsBackfillSupplies.Store(true)
+	c.startNode(c.hosts[1])
+	c.startNode(emptied)
+	c.waitUntil("a stored or refused link", func() bool {
+		return emptied.store.GetHeads()[0].Height > 0 || emptied.backfiller.hasRemovedLinks.Load()
+	})
+	c.startNode(c.hosts[2])
 	c.waitUntil("the skipped height 30", func() bool { return emptied.store.GetSkippedHeight(0) == 30 })
 	c.requireNoError(c.checkKeptRecord(emptied, 29))
 }
