@@ -38,9 +38,9 @@ type arrivalPredictor struct {
 }
 
 type blockArrivals struct {
-	digest    evidence.Digest
-	sizeClass int
-	sentAt    evidence.Time
+	digest evidence.Digest
+	size   int64
+	sentAt evidence.Time
 	// latests is indexed by voter. It has the latest bound of the arrival, or 0.
 	latests []evidence.Time
 }
@@ -59,6 +59,18 @@ func (b *blockArrivals) computeDelay(roster *evidence.Roster) (delay time.Durati
 	return time.Duration(max(0, latests[len(latests)-1-roster.GetFaultBound()]-b.sentAt)), true
 }
 
+// computeSizeFactor returns the ratio of the delay of a block of size to that of the smallest in its class, as which delays has
+// it. On slow links the sizes of one class differ by far more time than the window.
+func (p *arrivalPredictor) computeSizeFactor(size int64) float64 {
+	// baseSize stands for the part of a delay that does not depend on the size.
+	const baseSize = 8 << 10
+	if !p.hasSlowLinks {
+		return 1
+	}
+	leastSize := int64(firstClassSize) << getSizeClass(size) / 2
+	return float64(baseSize+size) / float64(baseSize+leastSize)
+}
+
 // predictDelay allows for all recent blocks of a similar size but the slowest. It discounts a stall, unless the last two were slow.
 func (p *arrivalPredictor) predictDelay(size int64) time.Duration {
 	member, window, ownClass := p.member, p.member.Roster.Limits.StampWindow, getSizeClass(size)
@@ -72,6 +84,8 @@ func (p *arrivalPredictor) predictDelay(size int64) time.Duration {
 		delay := min(sorted[len(sorted)-2], 2*sorted[(len(sorted)-1)/2]+window)
 		if delay = max(delay, slices.Min(samples[len(samples)-2:])); sizeClass < ownClass {
 			delay += time.Duration(size-firstClassSize<<sizeClass/2) * byteTime
+		} else {
+			delay = time.Duration(float64(delay) * p.computeSizeFactor(size))
 		}
 		return delay + window/4
 	}
@@ -99,7 +113,7 @@ func (p *arrivalPredictor) chooseRound(size int64) evidence.Time {
 func (p *arrivalPredictor) recordBlock(block *wire.Block, size int64) {
 	p.recordSamples()
 	p.lastRound, p.recent = block.Round, append(p.recent, &blockArrivals{
-		digest: block.Digest, sizeClass: getSizeClass(size), sentAt: p.member.Now.Time.Earliest,
+		digest: block.Digest, size: size, sentAt: p.member.Now.Time.Earliest,
 		latests: make([]evidence.Time, p.member.Roster.GetMemberCount()),
 	})
 }
@@ -113,7 +127,8 @@ func (p *arrivalPredictor) recordSamples() {
 
 func (p *arrivalPredictor) tryRecordSample(arrivals *blockArrivals) bool {
 	delay, isKnown := arrivals.computeDelay(p.member.Roster)
-	if delays := &p.delays[arrivals.sizeClass]; isKnown {
+	if delays := &p.delays[getSizeClass(arrivals.size)]; isKnown {
+		delay = time.Duration(float64(delay) / p.computeSizeFactor(arrivals.size))
 		*delays = append(slices.Delete(*delays, 0, max(0, len(*delays)+1-arrivalSampleCount)), delay)
 	}
 	return isKnown

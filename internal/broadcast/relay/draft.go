@@ -116,6 +116,11 @@ func (d *draft) takeShare(source *queue, taken class, share int64) {
 // A sender's wait thus depends on the number of other senders, and neither on their queues nor on chance.
 func (d *draft) takeClass(source *queue, taken class) bool {
 	countBefore, first := source.itemCount, source.nextSenders[taken]
+	for sender := range source.senders {
+		if queued := &source.senders[sender]; queued.keepsTurn && taken != stepClass && !d.isFull() {
+			d.takeTurn(source, sender, taken)
+		}
+	}
 	for turn := 0; turn < len(source.senders) && !d.isFull(); turn++ {
 		sender, previousCount := (first+turn)%len(source.senders), source.itemCount
 		if d.takeTurn(source, sender, taken); source.itemCount < previousCount {
@@ -151,6 +156,7 @@ func (d *draft) takeEntries(source *queue, sender int, taken class) (hasLinked b
 		}
 		if source.removeFirstEntry(sender); len(d.Proposed) > previousCount {
 			d.remainingBytes -= entrySize + chain.GetPayloadSize(entry)
+			queued.keepsTurn = queued.keepsTurn && d.Proposed[previousCount].Ready.Height < queued.keptHeight
 		}
 	}
 	return len(d.Proposed) > countBefore

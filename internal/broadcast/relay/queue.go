@@ -42,6 +42,9 @@ type submissions struct {
 	stepHeight uint64
 	// failedHead is that of the last fresh link that voters have rejected.
 	failedHead evidence.Head
+	// keepsTurn is true if the sender precedes the others of its class. keptHeight is that of the last link for which it has.
+	keepsTurn  bool
+	keptHeight uint64
 }
 
 // queue holds the submissions of all senders, and gives each a fair part of every block.
@@ -118,6 +121,23 @@ func (q *queue) removeFirstEntry(sender int) {
 	size := chain.GetPayloadSize(queued.entries[0])
 	queued.entries, queued.bytes = slices.Delete(queued.entries, 0, 1), queued.bytes-size
 	q.itemCount, q.bytes = q.itemCount-1, q.bytes-size
+}
+
+// removeObsoleteEntries keeps a repeated large batch, whose link is locked, from delaying its sender's small ones until its own turn.
+func (q *queue) removeObsoleteEntries(chains Chains) {
+	for sender := range q.senders {
+		for queued := &q.senders[sender]; len(queued.entries) > 0 && chain.IsObsolete(chains.GetHead(sender), queued.entries[0]); {
+			q.removeFirstEntry(sender)
+		}
+	}
+}
+
+// keepTurn follows the failure of a whole block with link. A rotation of large batches takes seconds on slow links.
+// It applies once for each height, so that a batch that fails every block cannot starve the others.
+func (q *queue) keepTurn(link *evidence.Link) {
+	if queued := &q.senders[link.Ready.Sender]; link.Ready.Height > queued.keptHeight {
+		queued.keepsTurn, queued.keptHeight = true, link.Ready.Height
+	}
 }
 
 func (q *queue) addStep(sender int) {

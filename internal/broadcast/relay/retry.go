@@ -21,6 +21,9 @@ func (r *Relay) retryFailedItems(closed *tally) {
 			continue
 		}
 		isServed := r.isGroupRelay || item.sender == r.member.Self
+		if isFresh && (closed.quorumAt == 0 || closed.hasQuorum(item)) {
+			r.queue.keepTurn(closed.block.Proposed[index])
+		}
 		if isFresh && closed.hasQuorum(item) {
 			if isMissed = true; isServed {
 				r.queue.addEntry(closed.block.Proposed[index].Subject)
