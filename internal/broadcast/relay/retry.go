@@ -21,9 +21,7 @@ func (r *Relay) retryFailedItems(closed *tally) {
 			continue
 		}
 		isServed := r.isGroupRelay || item.sender == r.member.Self
-		if isFresh && (closed.quorumAt == 0 || closed.hasQuorum(item)) {
-			r.queue.keepTurn(closed.block.Proposed[index])
-		}
+		r.keepTurnUnlessRejected(closed, index)
 		if isFresh && closed.hasQuorum(item) {
 			if isMissed = true; isServed {
 				r.queue.addEntry(closed.block.Proposed[index].Subject)
@@ -54,6 +52,13 @@ func (r *Relay) retryFailedItems(closed *tally) {
 			}
 		}
 		r.QueueConfirmation(sender)
+	}
+}
+
+// keepTurnUnlessRejected takes a failed item of closed. A fresh link keeps its turn if the block has expired or missed its stamp.
+func (r *Relay) keepTurnUnlessRejected(closed *tally, index int) {
+	if index < len(closed.block.Proposed) && (closed.quorumAt == 0 || closed.hasQuorum(closed.items[index])) {
+		r.queue.keepTurn(closed.block.Proposed[index])
 	}
 }
 
