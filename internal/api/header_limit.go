@@ -3,6 +3,7 @@ package api
 import (
 	"io"
 	"net"
+	"net/http"
 	"time"
 )
 
@@ -23,6 +24,25 @@ const headerRefusal = "HTTP/1.1 431 Request Header Fields Too Large\r\nConnectio
 func (s *Server) computeHeaderLimit() int {
 	const tlsAllowance = 20 << 10
 	return tlsAllowance + baseHeaderSize + afterItemSize*len(s.history.ListSenderNames())
+}
+
+// refuseLargeHeaders refuses a header above the limit that headerLimiter has counted only in part:
+// TLS can read the start of a request while the previous one is still active.
+func (s *Server) refuseLargeHeaders(next http.Handler) http.HandlerFunc {
+	return func(response http.ResponseWriter, request *http.Request) {
+		size := len(request.RequestURI)
+		for name, values := range request.Header {
+			for _, value := range values {
+				size += len(name) + len(value)
+			}
+		}
+		if size > baseHeaderSize && size > s.computeHeaderLimit() {
+			response.Header().Set("Connection", "close")
+			response.WriteHeader(http.StatusRequestHeaderFieldsTooLarge)
+			return
+		}
+		next.ServeHTTP(response, request)
+	}
 }
 
 // readSocket reads from socket, or refuses the request and closes socket.

@@ -154,7 +154,7 @@ func (s *Server) Run(ctx context.Context) error {
 	defer auditWriter.Wait()
 	defer stopAudit()
 	server := &http.Server{
-		Handler:           s.newRouter(),
+		Handler:           s.refuseLargeHeaders(s.newRouter()),
 		BaseContext:       func(net.Listener) context.Context { return ctx },
 		ConnState:         s.recordConnectionState,
 		ConnContext:       attachConnection,
