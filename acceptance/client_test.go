@@ -200,6 +200,7 @@ type streamLine struct {
 	Progress *struct {
 		Cursor string
 		Live   *bool
+		Lost   map[string]int
 	}
 }
 

@@ -145,6 +145,9 @@ func TestUpstreamCannotReplayARolledBackRecovery(t *testing.T) {
 	restoreGroup(oldPaths)
 	waitForEpoch(t, 2, witness)
 	checkProblem(t, witness.sendUntilAccepted(t, halt.getPath(), ""), http.StatusGone, "not_stored")
+	for feed := witness.openStream(t, "from=start"); len(feed.readLine(t).Progress.Lost) == 0; {
+		t.Log("the follower has not yet reported the loss")
+	}
 	terminateNode(t, witness)
 	replay = replayRoster(c.nodes[1].waitForSuccess(t, "/v1/roster").body)
 	u.startFault()
@@ -156,6 +159,10 @@ func TestUpstreamCannotReplayARolledBackRecovery(t *testing.T) {
 	for _, n := range followers {
 		n.waitForProblem(t, "upstream_failed")
 		checkProblem(t, n.sendRequest(halt.getPath(), ""), http.StatusServiceUnavailable, "no_quorum", "catching_up")
+		feed := n.openStream(t, "from=start")
+		for range 3 {
+			checkEqual(t, "count of senders with a loss at "+n.name, len(feed.readLine(t).Progress.Lost), 0)
+		}
 	}
 	u.isFaulty.Store(false)
 	for _, n := range followers {

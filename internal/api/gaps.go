@@ -1,6 +1,9 @@
 package api
 
 import (
+	"context"
+	"maps"
+
 	"github.com/hillcrest-clearing/quorate/client"
 	"github.com/hillcrest-clearing/quorate/internal/history"
 )
@@ -14,6 +17,22 @@ func listLostSequences(gaps []*history.Gap) client.Sequences {
 		}
 	}
 	return lost
+}
+
+// updateGaps sets writer.gaps to those that stream has passed. It returns false instead if a follower cannot confirm
+// a new loss, and the stream must not advance: the follower may have missed the rollback of the recovery that declared it.
+func (s *Server) updateGaps(ctx context.Context, stream *history.Stream, writer *streamWriter) bool {
+	gaps := stream.ListPassedGaps()
+	if s.follower != nil && !maps.Equal(listLostSequences(gaps), listLostSequences(writer.gaps)) {
+		ctx, cancel := context.WithTimeout(ctx, positionCheckTimeout)
+		defer cancel()
+		if _, err := s.getCompleteThrough(ctx, true); err != nil {
+			return false
+		}
+		gaps = stream.ListPassedGaps()
+	}
+	writer.gaps = gaps
+	return true
 }
 
 // reportGaps marks the answer as partial if there is one of gaps.

@@ -77,14 +77,18 @@ func (s *Server) handleStream(response http.ResponseWriter, request *http.Reques
 	}
 	isReadable := true
 	for writer.err == nil && request.Context().Err() == nil && s.checkConflicts(request, query) == nil {
-		writer.gaps = stream.ListPassedGaps()
-		if checksums.isPending() {
+		switch {
+		case !s.updateGaps(request.Context(), stream, writer):
+			writer.writeProgress(formatPendingCursor(stream.GetCursor().String(), checksums.expected), false, nil)
+			wait.ForDuration(request.Context(), progressInterval)
+			isConfirmedLive = false
+		case checksums.isPending():
 			writer.writeProgress(formatPendingCursor(stream.GetCursor().String(), checksums.expected), false, nil)
 			if checksums.waitForRecords(request.Context()) != nil {
-				break // The subscriber gets this error when it reconnects.
+				return nil //nolint:nilerr // The subscriber gets this error when it reconnects.
 			}
 			isConfirmedLive = !checksums.isPending() && s.confirmLiveness(request.Context())
-		} else {
+		default:
 			isLive := isReadable && position.isConfirmed && !stream.NeedsUnfetched() && s.getSource().GetHealth().Live
 			writer.writeProgress(stream.GetCursor().String(), isLive && isConfirmedLive, passed.listPassedRecords())
 			check := s.joinLivenessCheck()
