@@ -9,6 +9,7 @@ A signature shows that a link or checkpoint existed. Only a digest shows that it
 | Where | Rule | Test |
 | --- | --- | --- |
 | Anchors, skipped history, closed epochs, and the catch-up of a node that has not been live since its start or its last loss of the quorum | Before it stores a reply, the node asks for each sender's last digest. A trace from a trusted link, or `f+1` peers, can refute it. An unproven link needs `q-1` replies that do not contradict it, which `f` faulty peers cannot prevent. | `TestCatchUpTakesNoDiscardedBranchFromOnePeer` and the four after it, `TestOnlyARefutedBranchIsRemoved`, `TestTimeoutAcceptsNoContradictedLink` |
+| Certificates outside a reply, at the same node | A faulty peer can make it lock a discarded branch, and then replay a confirmation. So it ignores a certificate that has expired, or any while it has no time, and fetches those links. A reply with only opening entries is compared if they follow undelivered bulletins. A replay still passes in the 1.5 s (3/4 of `block_lifetime`) before it expires. | `TestCatchUpTakesNoDiscardedBranchFromAReplayedCertificate` and the next one |
 | Partly fetched history that is stored already | One contradiction starts a trace from the links above it. This replaces the search of [F265](bug-F265-fetched-branch-with-few-witnesses.md), and reads only ready entries. If neither the trace nor `f+1` peers decide, another certified link at that height makes the node refuse the sender. | `TestMemberServesNoFetchedBranchThatOnlyOnePeerCanContradict` and the next one |
 | Exports | The start checkpoint covers a sender's sequences only if the file leads from its digest to that of the end checkpoint, the closing, or the last link before a declared loss. Otherwise they are omissions. The file carries the opening entries between them. | `TestCheckpointOfADiscardedBranchHidesNoBulletin`, `TestExportConnectsItsStartCheckpoint` |
 
@@ -19,6 +20,7 @@ A signature shows that a link or checkpoint existed. Only a digest shows that it
 | Compare only a reply's last link | A branch that is longer than the group's chain has no contradiction there. A binary search finds the last comparable link. |
 | Count an unreachable peer as a reply | An empty node that connects to the left-out member first would take its branch. |
 | Count a contradiction as one of the `q-1` replies | Of 4 members, the left-out one and a correct one then suffice. The node took the discarded branch whenever the third peer was unreachable, or its reply missed the timeout of 8 s. |
+| Ignore expired echo certificates among locks too | A rejoin needs them. Such a lock can get the node's vote, but no quorum: that includes an honest voter of the group's confirmation, which has delivered its link or locked it in a later round. |
 | Refuse an export whose start is not connected | An exporter that has skipped those opening entries could give no file at all. |
 
 **Cost,** by calculation. Each such reply waits for one more round trip, in which every peer reads one link of each sender in it: up to 3,660 reads in a group of 61, and a million at 1,000.

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/hillcrest-clearing/quorate/evidence"
+	"github.com/hillcrest-clearing/quorate/internal/broadcast"
 	"github.com/hillcrest-clearing/quorate/internal/chainproof"
 	"github.com/hillcrest-clearing/quorate/internal/history"
 	"github.com/hillcrest-clearing/quorate/internal/timeslice"
@@ -89,6 +90,12 @@ func (b *backfiller) mayPrecedeFork() bool {
 	return b.lastLiveCount.Load() != count
 }
 
+// mayBeOfDiscardedBranch reports whether the node mayPrecedeFork, and certificate may have expired. A fetch supplies its links.
+func (b *backfiller) mayBeOfDiscardedBranch(certificate *evidence.Certificate) bool {
+	now, hasTime := b.node.timekeeper.GetInterval()
+	return (!hasTime || certificate.Expiry < now.Earliest) && b.mayPrecedeFork()
+}
+
 func (b *backfiller) sendProofQuery(peer int, message []byte) bool {
 	return b.node.network.IsReachable(peer) && b.node.send(peer, message)
 }
@@ -107,15 +114,33 @@ func (b *backfiller) removeOtherBranches(ctx context.Context, part *history.Part
 	return retained
 }
 
-// deferSupply reports whether supply has certified bulletins for a node that mayPrecedeFork. An echo certificate delivers nothing.
+// coversBatch reports whether link is a batch, or may follow an undelivered one. Its certificate also delivers its locked ancestors.
+func (b *backfiller) coversBatch(link evidence.Delivery) bool {
+	if link.GetBatch() != nil {
+		return true
+	}
+	var status broadcast.StreamStatus
+	b.node.driver.inspectEngine(func(engine *broadcast.Engine) { status = engine.GetStreamStatus(link.Ready.Sender) })
+	return status.PendingBytes > 0 || link.GetHead().LastSequence > status.Head.LastSequence
+}
+
+// listCertifiedLinks returns the lists of supply that can deliver a batch. An echo certificate delivers nothing.
+func (b *backfiller) listCertifiedLinks(supply *wire.Supply) []*[]evidence.Delivery {
+	return slices.DeleteFunc([]*[]evidence.Delivery{&supply.Deliveries, &supply.Locks}, func(links *[]evidence.Delivery) bool {
+		return !slices.ContainsFunc(*links, b.coversBatch) ||
+			links == &supply.Locks && !slices.ContainsFunc(*links, b.node.roster.IsCertified)
+	})
+}
+
+// deferSupply reports whether supply has certified bulletins for a node that mayPrecedeFork.
 // It then applies removeOtherBranches to supply, and calls finish.
 // That cannot block the peer's connection, which carries its answers. While one supply of a peer waits, the next loses those links.
 func (b *backfiller) deferSupply(peer int, supply *wire.Supply, finish func()) bool {
-	node, hasBatch := b.node, func(link evidence.Delivery) bool { return link.GetBatch() != nil }
-	certifiedLists := slices.DeleteFunc([]*[]evidence.Delivery{&supply.Deliveries, &supply.Locks}, func(links *[]evidence.Delivery) bool {
-		return !slices.ContainsFunc(*links, hasBatch) || links == &supply.Locks && !slices.ContainsFunc(*links, node.roster.IsCertified)
-	})
-	if len(certifiedLists) == 0 || !b.mayPrecedeFork() {
+	if !b.mayPrecedeFork() {
+		return false
+	}
+	node, certifiedLists := b.node, b.listCertifiedLinks(supply)
+	if len(certifiedLists) == 0 {
 		return false
 	}
 	if b.hasDeferredSupply[peer].Swap(true) {

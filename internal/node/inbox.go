@@ -151,6 +151,9 @@ func (i *inboxes) verifyAndStep(peer int, data []byte, work *admission.Work) (er
 		// A relay's round is at most the voting time ahead.
 		node.timekeeper.RecordPeerTime(peer, message.Round.Add(-node.roster.ComputeVotingTime()))
 	}
+	if !removeExpiredCertificates(node.roster, work.Message, node.backfiller.mayBeOfDiscardedBranch) {
+		return nil
+	}
 	if submit, isSubmit := work.Message.(*wire.Submit); isSubmit && i.submissions.tryHandle(peer, submit, len(data)) {
 		work.SignatureCount = len(submit.Entries)
 		return nil

@@ -171,6 +171,11 @@ func (r *runFetcher) fetchRun(ctx context.Context, peer int, offer runOffer) err
 		r.node.repairer.handleSupply(peer, supply)
 		return nil
 	}
+	if r.node.backfiller.mayPrecedeFork() {
+		for _, links := range r.node.backfiller.listCertifiedLinks(supply) {
+			*links = r.node.backfiller.removeOtherBranches(ctx, offer.part, *links)
+		}
+	}
 	r.node.driver.applyInput(func(engine *broadcast.Engine, now broadcast.Now) { engine.Step(now, peer, supply) })
 	return nil
 }
