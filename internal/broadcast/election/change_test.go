@@ -376,3 +376,14 @@ func TestStepThatOutlastsTheWarmUpKeepsItsAllowance(t *testing.T) {
 	e.runFor(2 * e.monitor.getLimit())
 	e.requireRequest(true)
 }
+
+func TestClaimsOfOverAQuarterOfFGetABurstOfChanges(t *testing.T) {
+	e := startElectionOfSize(t, 25)
+	e.electAnother()
+	for index := range changeBurst {
+		first := 4 + 3*index
+		roletest.RequireEqual(t, "support of two claimants", e.supportsClaim(first) || e.supportsClaim(first+1), false)
+		roletest.RequireEqual(t, "support of three claimants", e.supportsClaim(first+2), index < changeBurst-1)
+		e.electAnother()
+	}
+}
