@@ -309,7 +309,7 @@ func TestSeparateSilentRelaysDoNotAddUp(t *testing.T) {
 
 func TestOneSlowTermExcusesNoLaterRelay(t *testing.T) {
 	e := startElection(t)
-	allowance := e.monitor.getAllowance() + e.Limits.StampWindow
+	allowance := max(e.monitor.getAllowance(), e.Limits.StampWindow)
 	e.runCycles(100, 2*allowance)
 	e.electAnother()
 	e.runCycles(100, 2*allowance)
@@ -365,16 +365,6 @@ func TestCyclesThatWaitForTheirStampsEndNoTerm(t *testing.T) {
 	e.Member.Now.RoundTrip = 100 * time.Microsecond
 	e.runCycles(1000, e.Limits.StampWindow)
 	e.requireRequest(false)
-}
-
-func TestStepThatOutlastsTheWarmUpKeepsItsAllowance(t *testing.T) {
-	e := startElection(t)
-	e.RecordStep(true)
-	e.runCycles(warmUpCycleCount, fastCycle)
-	e.runFor(cyclesPerStep*e.monitor.getFloor() + 3*e.monitor.getLimit())
-	e.requireRequest(false)
-	e.runFor(2 * e.monitor.getLimit())
-	e.requireRequest(true)
 }
 
 func TestClaimsOfOverAQuarterOfFGetABurstOfChanges(t *testing.T) {

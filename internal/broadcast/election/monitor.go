@@ -63,8 +63,6 @@ type monitor struct {
 	longestPause time.Duration
 	// warmUpCount is the number of cycles for which the relay still counts as new.
 	warmUpCount int
-	// lastWarmUpAt is when the last of those cycles ended.
-	lastWarmUpAt time.Duration
 	// hasSentBlock is true once the relay has sent a block in this term.
 	hasSentBlock bool
 }
@@ -123,9 +121,9 @@ func (m *monitor) getWarmUpTime() time.Duration {
 	return m.getLimit()
 }
 
-// getCycleAllowance adds the wait of the votes for the start or the end of a stamp, which the references already include.
+// getCycleAllowance is at least a StampWindow, since on a fast network the votes wait that long for the end of a stamp.
 func (m *monitor) getCycleAllowance() time.Duration {
-	return max(m.getAllowance(), floorFactor*m.getFloor()+m.member.Roster.Limits.StampWindow) + m.getWarmUpTime()
+	return max(m.getAllowance(), m.member.Roster.Limits.StampWindow) + m.getWarmUpTime()
 }
 
 // getUsualCycle returns the length of the recent cycles, whatever their allowance.
@@ -133,13 +131,8 @@ func (m *monitor) getUsualCycle() time.Duration {
 	return max(m.member.CycleTime, m.getFloor()<<m.member.BackoffCount)
 }
 
-// getStepAllowance keeps the warm-up for a step that has begun in it, since the backlog can take more blocks than that has.
 func (m *monitor) getStepAllowance() time.Duration {
-	allowance := cyclesPerStep*m.getUsualCycle() + 2*m.member.Distance
-	if m.hasSentBlock && (m.warmUpCount > 0 || m.step.startedAt < m.lastWarmUpAt) {
-		allowance += 2 * m.getLimit()
-	}
-	return allowance
+	return cyclesPerStep*m.getUsualCycle() + 2*m.member.Distance + 2*m.getWarmUpTime()
 }
 
 // getCycleDeadline also bounds a single cycle by the usual one, so a relay that stops fails sooner than one that is slow at times.
@@ -184,7 +177,7 @@ func (m *monitor) finishCycle() {
 	}
 	m.member.CycleTime = local.Smooth(m.member.CycleTime, min(length, 2*m.getAllowance()))
 	if m.warmUpCount > 0 {
-		m.warmUpCount, m.lastWarmUpAt = m.warmUpCount-1, m.lastCycleAt
+		m.warmUpCount--
 	} else {
 		m.cycleSum, m.cycleCount = m.cycleSum+length, m.cycleCount+1
 	}
