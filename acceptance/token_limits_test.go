@@ -40,16 +40,10 @@ func TestStreamDoesNotConfirmTheChecksumOfAnUnreadableTopic(t *testing.T) {
 	checksum, err := strconv.ParseUint(hidden.Digest[:12], 16, 64)
 	requireNoError(t, err)
 	desk := member.addToken(t, "equities", "--read-topic", "eq.")
-	var statuses []int
 	for _, guess := range []uint64{checksum, checksum ^ 1} {
 		reply, err := desk.openRequest(t.Context(), "/v1/stream?after=node-0:1", "", "Quorate-Checksums", fmt.Sprint("node-0:", guess))
 		requireNoError(t, err)
-		statuses = append(statuses, reply.StatusCode)
+		checkEqual(t, fmt.Sprint("status for checksum ", guess), reply.StatusCode, http.StatusGone)
 		requireNoError(t, reply.Body.Close())
 	}
-	var violation error
-	if statuses[0] != statuses[1] {
-		violation = fmt.Errorf("the status is %d for the right checksum and %d for a wrong one", statuses[0], statuses[1])
-	}
-	knownbug.ExpectFailure(t, "K171", violation)
 }

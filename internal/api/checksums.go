@@ -28,8 +28,8 @@ type checksumCheck struct {
 	// omitted has the subscriber's sequences whose checksums it lacks. expected has the records that are not compared yet.
 	omitted  map[int]uint64
 	expected map[int]client.RecordChecksum
-	// isHidden is true if the token has read topics. It gets no checksums, since they would confirm a guess of any record.
-	isHidden bool
+	// token gets no checksums if it has read topics, since they would confirm a guess of any record.
+	token *token
 	// interim is nil once the response has begun.
 	interim *interimWriter
 }
@@ -39,9 +39,7 @@ type checksumCheck struct {
 func (s *Server) newChecksumCheck(
 	request *http.Request, query *parameters, stream *history.Stream, pending map[int]client.RecordChecksum, interim *interimWriter,
 ) (*checksumCheck, error) {
-	check := &checksumCheck{
-		server: s, history: s.history, stream: stream, expected: pending, interim: interim, isHidden: len(query.token.ReadTopics) > 0,
-	}
+	check := &checksumCheck{server: s, history: s.history, stream: stream, expected: pending, interim: interim, token: query.token}
 	if request.Header[client.ChecksumsHeader] == nil {
 		return check, nil
 	}
@@ -65,13 +63,17 @@ func (s *Server) newChecksumCheck(
 	return check, nil
 }
 
-func readChecksum(ctx context.Context, source *history.History, sender int, sequence uint64) (uint64, error) {
+func readRecordInSlice(ctx context.Context, source *history.History, sender int, sequence uint64) (evidence.Record, error) {
 	task := timeslice.GetTask(ctx)
 	if err := task.AcquireSlice(ctx); err != nil {
-		return 0, err
+		return evidence.Record{}, err
 	}
 	defer task.ReleaseSlice()
-	record, err := source.GetRecord(sender, sequence)
+	return source.GetRecord(sender, sequence)
+}
+
+func readChecksum(ctx context.Context, source *history.History, sender int, sequence uint64) (uint64, error) {
+	record, err := readRecordInSlice(ctx, source, sender, sequence)
 	return client.ComputeChecksum(&record), err
 }
 
@@ -103,7 +105,7 @@ func (c *checksumCheck) listOmittedChecksums(ctx context.Context) client.Sequenc
 		if pending := c.expected[sender]; pending.Sequence == sequence {
 			omitted[name] = pending.Checksum
 			continue
-		} else if c.isHidden {
+		} else if len(c.token.ReadTopics) > 0 {
 			continue
 		}
 		c.interim.reportProgress()
@@ -121,7 +123,7 @@ func (c *checksumCheck) compareRecords(ctx context.Context) error {
 	for _, sender := range slices.Sorted(maps.Keys(c.expected)) {
 		c.interim.reportProgress()
 		sequence := c.expected[sender].Sequence
-		checksum, err := readChecksum(ctx, c.history, sender, sequence)
+		record, err := readRecordInSlice(ctx, c.history, sender, sequence)
 		switch {
 		case errors.Is(err, store.ErrNotFound), errors.Is(err, store.ErrNotFetched) && c.stream.NeedsUnfetched():
 		case history.IsLoss(err):
@@ -131,7 +133,7 @@ func (c *checksumCheck) compareRecords(ctx context.Context) error {
 		case err != nil:
 			unreadable[sender], readErrors[sender] = sequence, err
 		default:
-			if err := c.compareChecksum(sender, checksum); err != nil {
+			if err := c.compareChecksum(sender, &record); err != nil {
 				return err
 			}
 		}
@@ -148,7 +150,7 @@ func (c *checksumCheck) compareRecords(ctx context.Context) error {
 	}
 	for _, sender := range slices.Sorted(maps.Keys(unreadable)) {
 		if record, isFetched := records[sender]; isFetched {
-			if err := c.compareChecksum(sender, client.ComputeChecksum(&record)); err != nil {
+			if err := c.compareChecksum(sender, &record); err != nil {
 				return err
 			}
 		} else if err := readErrors[sender]; err != nil {
@@ -158,8 +160,14 @@ func (c *checksumCheck) compareRecords(ctx context.Context) error {
 	return nil
 }
 
-func (c *checksumCheck) compareChecksum(sender int, checksum uint64) error {
-	if checksum != c.expected[sender].Checksum {
+// compareChecksum accepts no checksum for a record outside the read topics, so its result reveals nothing of that record's content.
+func (c *checksumCheck) compareChecksum(sender int, record *evidence.Record) error {
+	if !c.token.ReadTopics.MatchText(record.Topic) {
+		return newProblem(client.CodePositionInvalid, "the position has a checksum of %s sequence %d, whose topic token %s may not read: "+
+			"if its read topics have changed, resume without that checksum; otherwise the group has reused the sequences of lost bulletins",
+			c.history.ListSenderNames()[sender], c.expected[sender].Sequence, c.token.Name)
+	}
+	if client.ComputeChecksum(record) != c.expected[sender].Checksum {
 		return newProblem(client.CodePositionInvalid, "the position is after another bulletin than the group's %s sequence %d, "+
 			"so the group has lost bulletins and reused their sequences: resume after the last sequences that both have",
 			c.history.ListSenderNames()[sender], c.expected[sender].Sequence)

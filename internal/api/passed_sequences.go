@@ -76,7 +76,7 @@ type passedTracker struct {
 	stream *history.Stream
 	// sender is the stream's filter, or nil.
 	sender *int
-	// hidesChecksums is checksumCheck.isHidden.
+	// hidesChecksums is true if the token has read topics.
 	hidesChecksums bool
 	// awaited is the snapshot that the stream has not passed yet, or nil.
 	awaited *endSnapshot

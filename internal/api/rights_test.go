@@ -3,6 +3,7 @@ package api
 import (
 	"bytes"
 	"context"
+	"fmt"
 	"io"
 	"net/http"
 	"os"
@@ -153,6 +154,46 @@ func TestSubscriptionWithReadTopicsResumesAndSharesNoLines(t *testing.T) {
 	f.deliverTexts(0, "news", "fifth")
 	expectBody("fifth")
 	expectEqual(t, "sequence", subscription.GetPosition().After["node-0"], 5)
+}
+
+func TestAnswerIsTheSameForARightAndAWrongGuessOfAHiddenRecord(t *testing.T) {
+	f := startDeskFixture(t, "read-topic=eq.")
+	checksum := f.readPosition(client.SubscribeOptions{}, 2).Checksums["node-0"].Checksum
+	cursor := f.openStream("after=node-0:2").readProgress().Cursor
+	for _, guess := range []uint64{checksum, checksum ^ 1} {
+		f.sendRequest("GET /v1/stream?after=node-0:2", "", "Authorization", deskAuth, client.ChecksumsHeader, fmt.Sprint("node-0:", guess)).
+			expectProblem(client.CodePositionInvalid, "may not read")
+		pendingCursor := formatPendingCursor(cursor, map[int]client.RecordChecksum{0: {Sequence: 2, Checksum: guess}})
+		f.sendAsDesk("GET /v1/stream?cursor="+pendingCursor, "").expectProblem(client.CodePositionInvalid, "may not read")
+	}
+	original := `{"body": "hidden-body", "topic": "fx.other", "id": "other-id"}`
+	f.sendRequest("POST /v1/bulletins", original).requireStatus(201)
+	for _, guess := range []string{original, strings.Replace(original, "hidden-body", "wrong", 1)} {
+		f.sendAsDesk("POST /v1/bulletins", guess).expectProblem(client.CodeForbidden, "that it may read")
+		f.sendAsDesk("POST /v1/bulletins/batch", `{"bulletins": [`+guess+"]}").expectProblem(client.CodeForbidden, "that it may read")
+	}
+}
+
+func TestSubscriptionWithReadTopicsFailsOverAndDetectsARollback(t *testing.T) {
+	subscribe := func(f *fixture, position client.Position) (*client.Subscription, error) {
+		desk := requireValue(client.New(client.Config{URL: "http://" + f.server.GetAddress(), Token: deskToken}))(t)
+		return desk.Subscribe(t.Context(), client.SubscribeOptions{Position: position})
+	}
+	original, other, rolledBack := startFixture(t), startFixture(t), startFixture(t)
+	for f, topic := range map[*fixture]string{original: "eq.halt", other: "eq.halt", rolledBack: "fx.hidden"} {
+		f.setDeskRights("read-topic=eq.")
+		f.deliverTexts(1, topic, "first")
+	}
+	subscription := requireValue(subscribe(original, client.Position{}))(t)
+	defer subscription.Close()
+	requireValue(readNextBody(subscription))(t)
+	position := subscription.GetPosition()
+	_, err := subscribe(rolledBack, position)
+	expectEqual(t, "the position is invalid after the rollback", client.HasCode(err, client.CodePositionInvalid), true)
+	other.deliverTexts(1, "eq.halt", "second")
+	resumed := requireValue(subscribe(other, position))(t)
+	defer resumed.Close()
+	expectEqual(t, "body after the failover", requireValue(readNextBody(resumed))(t), "second")
 }
 
 func TestStreamEndsWhenItsTokenChangesOrExpires(t *testing.T) {

@@ -72,7 +72,7 @@ func (s *Server) handleStream(response http.ResponseWriter, request *http.Reques
 	var passed *passedTracker
 	if filter := query.readFilter(); filter.OmitsSequences() {
 		passed = &passedTracker{
-			server: s, stream: stream, sender: filter.Sender, reported: map[int]uint64{}, hidesChecksums: checksums.isHidden,
+			server: s, stream: stream, sender: filter.Sender, reported: map[int]uint64{}, hidesChecksums: len(query.token.ReadTopics) > 0,
 		}
 	}
 	isReadable := true
