@@ -36,6 +36,8 @@ type auditEntry struct {
 	Event, Token, Code string
 	FirstSequence      uint64 `json:"first_sequence"`
 	LastSequence       uint64 `json:"last_sequence"`
+	// Bulletins has only the first item, so that entries are comparable.
+	Bulletins [1]auditBulletin
 }
 
 func (n *node) readAuditLog(t *testing.T) (entries []auditEntry) {

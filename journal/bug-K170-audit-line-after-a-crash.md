@@ -1,8 +1,11 @@
-# K170: an acknowledged publish can lack its audit line
+# K170: an acknowledged publish could lack its audit line
 
-The signer queues the line in memory, and a goroutine writes it. Nothing orders that write before the 201.
-With a working disk the write wins: after 24 kills under load, each of 8,230 acknowledged bulletins had its line.
-If the write fails or stalls, a kill loses the queue. A power loss also loses the unsynced second.
+**Cause.** The signer queued the line in memory, and a goroutine wrote it. Nothing ordered that write before the 201.
+With a working disk the write won: after 24 kills under load, each of 8,230 acknowledged bulletins had its line.
+If the write failed or stalled, a kill lost the queue. A power loss also lost the unsynced second.
 
-Not tried: waiting for the line before the response is not enough, since a bulletin is delivered even if its client has left.
-The token's name would have to be in the store's write of the signed batch, and the log be completed from there at a start.
+**Fix.** A named token's request enters the publish queue only after a group commit of its `submit` line, and otherwise gets 503.
+The line has ids, topics and body digests, since no sequence exists yet. Tokens without a name get no added sync.
+
+**Rejected.** Waiting for the `publish` line before the response is not enough, since a bulletin is delivered even if its client has left.
+The token's name in the store's write of the signed batch would save the sync, but changes the store's format.

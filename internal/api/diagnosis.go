@@ -239,7 +239,7 @@ func (d *diagnoser) diagnoseCredentials() {
 	if err := d.state.auditError; err != nil {
 		d.addWarning("audit_log_failed",
 			fmt.Sprintf("This node cannot write its audit log: %s.", strings.ReplaceAll(err.Error(), "\n", "; ")),
-			"Free disk space, or correct the permissions. The node keeps a limited number of entries, and retries every second.")
+			"Free disk space, or correct the permissions. Until then, tokens with a name cannot publish. The node retries every second.")
 	}
 	if err := d.state.certificateError; err != nil {
 		d.addWarning("certificate_invalid", fmt.Sprintf("This node still serves its previous TLS certificate: %v.", err),

@@ -14,6 +14,7 @@ import (
 
 	"github.com/hillcrest-clearing/quorate/client"
 	"github.com/hillcrest-clearing/quorate/evidence"
+	"github.com/hillcrest-clearing/quorate/internal/audit"
 	"github.com/hillcrest-clearing/quorate/internal/nodeerror"
 	"github.com/hillcrest-clearing/quorate/internal/publish"
 )
@@ -209,6 +210,13 @@ func (s *Server) publishContents(
 	}
 	ctx, cancel := context.WithDeadline(publish.WithClient(ctx, &query.token.client), start.Add(timeout))
 	defer cancel()
+	if sender := query.token; sender.Name != "" {
+		if s.audit.CommitEntry(ctx, sender.labelEntry(audit.NewSubmitEntry(decoded.contents))) != nil {
+			// The error names paths, so only the status has it.
+			return nil, newProblem(client.CodeStorageUnavailable,
+				"the node has not synced the audit line of token %s, so it has not accepted the request: see its status", sender.Name)
+		}
+	}
 	results, err := s.publishWithoutConflict(ctx, decoded)
 	if err != nil {
 		// Only the node's named errors promise that it accepted nothing.

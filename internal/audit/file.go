@@ -35,6 +35,19 @@ type fileWriter struct {
 	directory string
 	// file is nil if it is not open.
 	file *dayFile
+	// isNameSynced is true if commitLines has synced the directories since the last creation of a file.
+	isNameSynced bool
+}
+
+// commitLines writes and syncs lines. It does not rely on a background sync of the directories, which may be unfinished.
+func (w *fileWriter) commitLines(lines []byte) error {
+	if _, err := w.writeLines(lines); err != nil {
+		return err
+	}
+	w.file.isNew = !w.isNameSynced
+	err := w.file.syncAndClose()
+	w.file, w.isNameSynced = nil, err == nil
+	return err
 }
 
 // writeLines returns, with an error, the lines that are not written whole.
@@ -43,6 +56,7 @@ func (w *fileWriter) writeLines(lines []byte) (remainder []byte, err error) {
 		if w.file, err = openDayFile(w.directory); err != nil {
 			return lines, err
 		}
+		w.isNameSynced = w.isNameSynced && !w.file.isNew
 	}
 	size, err := w.file.Write(lines)
 	if err != nil {

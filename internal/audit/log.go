@@ -20,7 +20,7 @@ import (
 const DirectoryName = "audit"
 
 const (
-	// syncInterval is the least time between two syncs, and between two attempts after a failed write.
+	// syncInterval is the least time between two background syncs, and between two attempts after a failed write.
 	syncInterval = time.Second
 	// maxPendingCount bounds the entries that wait for a stalled or failed disk.
 	maxPendingCount = 1 << 16
@@ -32,6 +32,7 @@ const (
 const (
 	EventStart        = "start"
 	EventStop         = "stop"
+	EventSubmit       = "submit"
 	EventPublish      = "publish"
 	EventRequest      = "request"
 	EventRefusal      = "refusal"
@@ -53,15 +54,23 @@ type Entry struct {
 	Code          string        `json:"code,omitzero"`
 	Detail        string        `json:"detail,omitzero"`
 	Count         uint64        `json:"count,omitzero"`
+	Bulletins     []Bulletin    `json:"bulletins,omitzero"`
+}
+
+func encodeEntry(entry *Entry) []byte {
+	line, _ := jsonline.Marshal(entry, jsontext.AllowInvalidUTF8(true)) // Every Entry has an encoding.
+	return line
 }
 
 type refusalKey struct{ token, fingerprint, code string }
 
-// Log never makes its callers wait for the disk: Run writes each entry at once, and syncs it within syncInterval.
+// Log makes only CommitEntry wait for the disk: Run writes each other entry at once, and syncs it within syncInterval.
 type Log struct {
 	directory string
 	startTime time.Time
 	signal    chan struct{}
+	// commitRequests is unbuffered, so a stalled disk retains no line of a caller that has left.
+	commitRequests chan commitRequest
 
 	mutex   sync.Mutex
 	pending []Entry
@@ -74,7 +83,7 @@ type Log struct {
 // NewLog returns a log that starts with EventStart. Run creates directory, but not its parent.
 func NewLog(directory string) *Log {
 	l := &Log{
-		directory: directory, startTime: time.Now(), signal: make(chan struct{}, 1),
+		directory: directory, startTime: time.Now(), signal: make(chan struct{}, 1), commitRequests: make(chan commitRequest),
 		buckets: map[refusalKey]ratelimit.Bucket{}, omittedCounts: map[refusalKey]uint64{},
 	}
 	l.AddEntry(Entry{Event: EventStart})
@@ -131,8 +140,7 @@ func (l *Log) takeLines(includesOmitted bool) (lines []byte) {
 	}
 	l.mutex.Unlock()
 	for index := range entries {
-		line, _ := jsonline.Marshal(&entries[index], jsontext.AllowInvalidUTF8(true)) // Every Entry has an encoding.
-		lines = append(lines, line...)
+		lines = append(lines, encodeEntry(&entries[index])...)
 	}
 	return lines
 }
@@ -141,10 +149,10 @@ func (l *Log) takeLines(includesOmitted bool) (lines []byte) {
 func (l *Log) Run(ctx context.Context) {
 	writer, syncRequests := &fileWriter{directory: l.directory}, make(chan *dayFile)
 	var syncer sync.WaitGroup
-	syncer.Go(func() { // A sync has its own goroutine, so that it delays no write.
+	syncer.Go(func() { // A background sync has its own goroutine, so that it delays no write.
 		for file := range syncRequests {
 			l.setError(&l.syncError, file.syncAndClose())
-			sleepInterval(ctx)
+			wait.ForDuration(ctx, syncInterval)
 		}
 	})
 	// dueSyncs is syncRequests from a signal until the next sync, and otherwise nil. So an idle log does no work.
@@ -155,13 +163,15 @@ func (l *Log) Run(ctx context.Context) {
 		case <-ctx.Done():
 		case <-l.signal:
 			dueSyncs = syncRequests
+		case request := <-l.commitRequests:
+			l.commitGroup(writer, request)
 		case dueSyncs <- writer.file:
 			writer.file, dueSyncs, includesOmitted = nil, nil, true
 		}
 		for lines := l.takeLines(includesOmitted); len(lines) > 0; dueSyncs = syncRequests {
 			var err error
 			lines, err = writer.writeLines(lines)
-			if l.setError(&l.writeError, err); err != nil && !sleepInterval(ctx) {
+			if l.setError(&l.writeError, err); err != nil && !l.refuseCommits(ctx, err) {
 				break
 			}
 		}
@@ -171,10 +181,4 @@ func (l *Log) Run(ctx context.Context) {
 	l.AddEntry(Entry{Event: EventStop})
 	_, err := writer.writeLines(l.takeLines(true))
 	l.setError(&l.writeError, errors.Join(err, writer.file.syncAndClose()))
-}
-
-// sleepInterval reports whether syncInterval has passed before ctx ends.
-func sleepInterval(ctx context.Context) bool {
-	_, hasPassed := wait.ForValue(ctx, time.After(syncInterval))
-	return hasPassed
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"os"
 	"path/filepath"
+	"strconv"
 	"strings"
 	"sync"
 	"testing"
@@ -49,6 +50,29 @@ func TestEntriesOutlastAFailedWrite(t *testing.T) {
 		t.Fatal(err)
 	}
 	waitUntil(t, "both entries are written", func() bool { return strings.Count(readLog(directory), "\n") == 2 && log.GetError() == nil })
+}
+
+func TestCommitSucceedsOnlyWithAWrittenLine(t *testing.T) {
+	directory := filepath.Join(t.TempDir(), "missing", DirectoryName)
+	log, _ := startLog(t, directory)
+	if log.CommitEntry(t.Context(), Entry{Event: EventSubmit}) == nil {
+		t.Fatal("CommitEntry returned nil without a directory, expected an error")
+	}
+	if err := os.Mkdir(filepath.Dir(directory), 0o700); err != nil {
+		t.Fatal(err)
+	}
+	waitUntil(t, "a commit succeeds", func() bool { return log.CommitEntry(t.Context(), Entry{Event: EventSubmit}) == nil })
+	var callers sync.WaitGroup
+	for index := range 50 {
+		callers.Go(func() {
+			token := "desk-" + strconv.Itoa(index)
+			err := log.CommitEntry(t.Context(), Entry{Event: EventSubmit, Token: token})
+			if count := strings.Count(readLog(directory), strconv.Quote(token)); err != nil || count != 1 {
+				t.Errorf("token %s has %d lines and error %v, expected 1 line", token, count, err)
+			}
+		})
+	}
+	callers.Wait()
 }
 
 func TestRefusalsBeyondTheBurstAreCounted(t *testing.T) {
