@@ -46,3 +46,5 @@ Each run A is within the assumptions, and a promise fixes what happens in it. Ru
 - "Only an empty node needs the comparison." Any head below the fork has a successor on both branches.
 
 A node's own head still needs `f+1` contradictions. One certificate proves a fork there too, but a left-out member could then stop every correct node, as in [F248](bug-F248-false-conflict-above-3f-plus-1.md).
+
+A replayed certificate is still accepted until it expires. That is no new case: a restarted member waits one `block_lifetime` before it votes, so no other branch exists by then, and the node is one that had the link before the rollback.
