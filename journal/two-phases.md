@@ -30,3 +30,10 @@ A skeleton with two phases had a p50 of 22 ms where the product had 72, and 36 t
 - **A ready vote need not wait for the end of the stamp.** A bulletin was then delivered before its own `latest`, and a faulty relay could give its correction an earlier one. Fetched history is ordered by `latest`.
 - **Echoes at delivered heights can be forgotten.** One that conflicts with a delivered link also conflicts with its descendants, and a ready vote for an older round must still see it.
 - **The predicted arrival can be the last of the first `q` votes.** Liars would raise it to the time of the quorum, which includes the wait for the round, so it would grow without bound between distant sites.
+
+## Result
+
+[Performance](../docs/performance.md#one-machine) has the figures. The protocol by itself, with the cheaper signature checks (`3b66b0a`, three runs of 10 s in turn with the third release), took `steady` from a p50 of 69 to 94 ms to 33 to 35,
+and its p99 from 106 to 344 ms to 57 to 62. The later work on [the block's path](cheap-blocks.md) did not move that measurably. Bursts gained nothing, and their slowest bulletin was later in all three pairs.
+
+The tables that those figures replace are in `docs/performance.md` at `f04fa9c`.
