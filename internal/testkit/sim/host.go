@@ -47,6 +47,7 @@ type host struct {
 	lastArrivals []time.Duration
 	// uplinkIdleAt is when a slow uplink has sent all messages so far.
 	uplinkIdleAt time.Duration
+	processor    processor
 	// publishBeforeVote is nil, or proposes the batch that leaves with a vote.
 	publishBeforeVote func()
 }

@@ -15,6 +15,9 @@ type network struct {
 	byteTime time.Duration
 	// messageTime is added for each message if byteTime > 0. It stands for the processor time of an overloaded host.
 	messageTime time.Duration
+	costs       processorCosts
+	// recentBlocks is the cache of decodeData, oldest first.
+	recentBlocks []*decodedData
 }
 
 func (s *simulation) canPass(from, to *host) bool {

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"bytes"
+	"time"
 
 	"github.com/hillcrest-clearing/quorate/internal/admission"
 	"github.com/hillcrest-clearing/quorate/internal/broadcast"
@@ -100,12 +101,28 @@ func (l *peerLayer) sendTransfer(transfer dissemination.Transfer) {
 }
 
 func (s *simulation) sendData(from *host, member int, data []byte) {
-	s.transmitAfterUplink(from, member, len(data), func(receiver *process) {
-		layer := receiver.peers
-		if layer.unread[from.member] = append(layer.unread[from.member], data); len(layer.unread[from.member]) == 1 {
-			layer.readConnection(from.member)
+	cost, isNewPacket := from.computeTransferCost(member, len(data))
+	receive := func(receiver *process) {
+		if isNewPacket {
+			receiver.processor.receivedPacketCount++
+		}
+		receiver.peers.runUnlessCrashed(cost, func() { receiver.peers.queueUnread(from.member, data) })
+	}
+	from.runOnProcessor(cost, func() { s.transmitAfterUplink(from, member, len(data), receive) })
+}
+
+func (l *peerLayer) runUnlessCrashed(cost time.Duration, action func()) {
+	l.runOnProcessor(cost, func() {
+		if l.host.process == l.process {
+			action()
 		}
 	})
+}
+
+func (l *peerLayer) queueUnread(peer int, data []byte) {
+	if l.unread[peer] = append(l.unread[peer], data); len(l.unread[peer]) == 1 {
+		l.readConnection(peer)
+	}
 }
 
 func (l *peerLayer) readConnection(peer int) {
@@ -161,15 +178,46 @@ func (l *peerLayer) drainBacklog(peer int) {
 }
 
 func (l *peerLayer) processData(peer int, data []byte) {
-	message, err := wire.Decode(l.roster, peer, data)
-	work := admission.Work{Message: message, IsInvalid: err != nil}
-	if err == nil {
-		countBefore := l.engine.GetCounters().DeliveredBatches
-		l.receiveMessage(peer, message)
-		work.SignatureCount, work.IsExposed = l.verifier.Prepare(message).GetSignatureCount(), new(l.engine.IsExposed(peer))
-		work.DeliveredCount = int(l.engine.GetCounters().DeliveredBatches - countBefore)
-	} else if l.hosts[peer].isHonest() {
-		l.failf("encoding", "%s rejects a message of the honest member %d: %v", l.host, peer, err)
+	decoded := l.decodeData(peer, data)
+	work, kind, size := admission.Work{Message: decoded.message, SignatureCount: decoded.signatureCount}, wire.Kind(data[0]), len(data)
+	if work.IsInvalid = decoded.err != nil; work.IsInvalid {
+		if l.hosts[peer].isHonest() {
+			l.failf("encoding", "%s rejects a message of the honest member %d: %v", l.host, peer, decoded.err)
+		}
+		l.budgets.ChargeMessage(l.readCounter(), peer, kind, size, work)
+		return
 	}
-	l.budgets.ChargeMessage(l.readCounter(), peer, wire.Kind(data[0]), len(data), work)
+	l.runUnlessCrashed(l.network.costs.computeMessageCost(work.Message, work.SignatureCount), func() {
+		countBefore := l.engine.GetCounters().DeliveredBatches
+		l.receiveMessage(peer, work.Message)
+		work.IsExposed, work.DeliveredCount = new(l.engine.IsExposed(peer)), int(l.engine.GetCounters().DeliveredBatches-countBefore)
+		l.budgets.ChargeMessage(l.readCounter(), peer, kind, size, work)
+	})
+}
+
+// decodedData is the result of wire.Decode for data of peer.
+type decodedData struct {
+	peer           int
+	data           []byte
+	message        wire.Message
+	signatureCount int
+	err            error
+}
+
+// decodeData shares each recent block among all hosts, which would otherwise store a copy of every payload each.
+func (l *peerLayer) decodeData(peer int, data []byte) *decodedData {
+	const sharedBlockCount = 8
+	for _, decoded := range l.network.recentBlocks {
+		if decoded.peer == peer && bytes.Equal(decoded.data, data) {
+			return decoded
+		}
+	}
+	decoded := &decodedData{peer: peer, data: data}
+	if decoded.message, decoded.err = wire.Decode(l.roster, peer, data); decoded.err == nil {
+		decoded.signatureCount = l.verifier.Prepare(decoded.message).GetSignatureCount()
+	}
+	if recent := l.network.recentBlocks; wire.Kind(data[0]) == wire.KindBlock {
+		l.network.recentBlocks = append(recent[max(0, len(recent)+1-sharedBlockCount):], decoded)
+	}
+	return decoded
 }
