@@ -106,8 +106,10 @@ type RosterTerms struct {
 
 	// Start is 0 or, in epoch 1, a time before which the group did not exist.
 	Start Time
+	// Protocol is 0 for DefaultProtocol, or a later version of the peer protocol. It changes no rule for evidence.
+	Protocol uint64
 	// IsSelfSuccessor marks a roster with the members and limits of its predecessor, which only the predecessor's closing authorizes.
-	// After a three-phase epoch, it adds a StampWindow.
+	// After a three-phase epoch, it adds a StampWindow. Only a self-successor can raise Protocol.
 	IsSelfSuccessor bool
 	// Recovery is zero unless IsSelfSuccessor is set.
 	Recovery

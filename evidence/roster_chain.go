@@ -43,6 +43,9 @@ func (f *RosterFile) validateSuccession() error {
 			len(removed), joinNames(removed), maxRemovedCount)
 	case previous.IsTwoPhase() && !roster.IsTwoPhase():
 		return fmt.Errorf("stamp_window is 0 or missing, expected a positive one, as in epoch %d", previous.Epoch)
+	case roster.Protocol < previous.Protocol || roster.Protocol > previous.Protocol && !roster.IsSelfSuccessor:
+		return fmt.Errorf("protocol is %d, expected %d as in epoch %d, or a later one in a self-successor",
+			roster.GetProtocol(), previous.GetProtocol(), previous.Epoch)
 	case roster.IsSelfSuccessor:
 		return f.validateSelfSuccession()
 	}

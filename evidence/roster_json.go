@@ -30,6 +30,7 @@ type RosterJSON struct {
 	Epoch           uint64         `json:"epoch"`
 	PreviousDigest  Digest         `json:"previous_digest"`
 	Start           Time           `json:"start,omitzero"`
+	Protocol        uint32         `json:"protocol,omitzero"`
 	IsSelfSuccessor bool           `json:"self_successor,omitzero"`
 	SequenceFloor   uint64         `json:"sequence_floor,omitzero"`
 	Losses          []lossJSON     `json:"losses,omitempty"`
@@ -160,7 +161,7 @@ func decodeRoster(predecessor *RosterFile, form *RosterJSON, hasAddresses bool) 
 
 func decodeTerms(form *RosterJSON) RosterTerms {
 	terms := RosterTerms{
-		ClusterID: form.ClusterID, Epoch: form.Epoch, PreviousDigest: form.PreviousDigest, Start: form.Start,
+		ClusterID: form.ClusterID, Epoch: form.Epoch, PreviousDigest: form.PreviousDigest, Start: form.Start, Protocol: uint64(form.Protocol),
 		IsSelfSuccessor: form.IsSelfSuccessor, Recovery: Recovery{SequenceFloor: form.SequenceFloor, Losses: decodeLosses(form.Losses)},
 		Limits: Limits{
 			MaxStampWidth:        time.Duration(form.Limits.MaxStampWidth),
@@ -267,6 +268,7 @@ func (f *RosterFile) encodeRoster() RosterJSON {
 	form := RosterJSON{
 		ClusterID: f.Roster.ClusterID, Epoch: f.Roster.Epoch, PreviousDigest: f.Roster.PreviousDigest, Start: f.Roster.Start,
 		IsSelfSuccessor: f.Roster.IsSelfSuccessor, SequenceFloor: f.Roster.SequenceFloor, Losses: encodeLosses(f.Roster.Losses),
+		Protocol: uint32(f.Roster.Protocol),
 		Limits: limitsJSON{
 			MaxStampWidth: int64(limits.MaxStampWidth), MaxReadingWidth: int64(limits.MaxReadingWidth),
 			BlockLifetime: int64(limits.BlockLifetime), WindowBytes: limits.WindowBytes, SenderBytesPerSecond: limits.SenderBytesPerSecond,

@@ -59,9 +59,26 @@ func (r *Roster) computeSelfSuccessorLimits() Limits {
 // NewSelfSuccessor returns the next epoch with the members, limits and addresses of f, and with
 // two phases. It verifies only once it has its PreviousClosing.
 func (f *RosterFile) NewSelfSuccessor(recovery Recovery) (*RosterFile, error) {
+	return f.newSelfSuccessor(recovery, f.Roster.Protocol)
+}
+
+// NewUpgradeSuccessor is NewSelfSuccessor for an epoch with a later version of the peer protocol.
+func (f *RosterFile) NewUpgradeSuccessor(protocol uint64) (*RosterFile, error) {
+	if current := f.Roster.GetProtocol(); protocol <= current {
+		return nil, fmt.Errorf("protocol is %d, expected a later one than %d", protocol, current)
+	}
+	return f.newSelfSuccessor(Recovery{}, protocol)
+}
+
+// ChangesProtocol reports whether f's epoch has another peer protocol than its predecessor.
+func (f *RosterFile) ChangesProtocol() bool {
+	return f.Predecessor != nil && f.Roster.Protocol != f.Predecessor.Roster.Protocol
+}
+
+func (f *RosterFile) newSelfSuccessor(recovery Recovery, protocol uint64) (*RosterFile, error) {
 	current := f.Roster
 	file, err := newUnsignedFile(f, RosterTerms{
-		ClusterID: current.ClusterID, Epoch: current.Epoch + 1, PreviousDigest: current.digest,
+		ClusterID: current.ClusterID, Epoch: current.Epoch + 1, PreviousDigest: current.digest, Protocol: protocol,
 		Limits: current.computeSelfSuccessorLimits(), Members: current.Members, IsSelfSuccessor: true, Recovery: recovery,
 	})
 	if err != nil {

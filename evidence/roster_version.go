@@ -3,6 +3,7 @@ package evidence
 import (
 	"errors"
 	"fmt"
+	"math"
 
 	"github.com/hillcrest-clearing/quorate/internal/codec"
 )
@@ -15,13 +16,21 @@ const (
 	termStart = iota + 1
 	termSelfSuccessor
 	termStampWindow
+	termProtocol
 )
+
+// DefaultProtocol is the version of the peer protocol in a roster that names none.
+const DefaultProtocol = 5
+
+// GetProtocol returns the version of the peer protocol that the members speak in this epoch.
+func (t *RosterTerms) GetProtocol() uint64 { return max(t.Protocol, DefaultProtocol) }
 
 // appendOptionalTerms appends each term that t has, in this order:
 //
 //	termStart u8 | start i64
 //	termSelfSuccessor u8 | the encoding of AppendRecovery
 //	termStampWindow u8 | stamp window (ns) u64
+//	termProtocol u8 | protocol u64
 func (t *RosterTerms) appendOptionalTerms(buffer []byte) []byte {
 	if t.Start != 0 {
 		buffer = codec.AppendUint64(append(buffer, termStart), uint64(t.Start))
@@ -31,6 +40,9 @@ func (t *RosterTerms) appendOptionalTerms(buffer []byte) []byte {
 	}
 	if t.IsTwoPhase() {
 		buffer = codec.AppendUint64(append(buffer, termStampWindow), uint64(t.Limits.StampWindow))
+	}
+	if t.Protocol != 0 {
+		buffer = codec.AppendUint64(append(buffer, termProtocol), t.Protocol)
 	}
 	return buffer
 }
@@ -54,6 +66,8 @@ func (t *RosterTerms) validateOptionalTerms() error {
 	switch {
 	case t.Start < 0 || t.Start > 0 && t.Epoch != 1:
 		return fmt.Errorf("start is %s in epoch %d, expected a time after 1970, and only in epoch 1", t.Start, t.Epoch)
+	case t.Protocol != 0 && (t.Protocol <= DefaultProtocol || t.Protocol > math.MaxUint32 || !t.IsTwoPhase()):
+		return fmt.Errorf("protocol is %d, expected %d to %d, and only with stamp_window", t.Protocol, DefaultProtocol+1, uint32(math.MaxUint32))
 	case t.IsSelfSuccessor && t.Epoch == 1:
 		return errors.New("self_successor is set, expected a predecessor")
 	case !t.IsSelfSuccessor && (t.IsRecovery() || len(t.Losses) > 0):

@@ -52,6 +52,8 @@ const (
 	TagAddressRecord Tag = 40
 	// TagLossStatement is for peer messages, and appears in no evidence.
 	TagLossStatement Tag = 28
+	// TagUpgradeStatement is for peer messages, and appears in no evidence.
+	TagUpgradeStatement Tag = 61
 	// TagInventory is for peer messages, and appears in no evidence.
 	TagInventory Tag = 60
 	// TagEpochExport is TagExport for an export that has a part for each epoch.

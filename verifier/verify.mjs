@@ -342,7 +342,7 @@ class Roster {
     /** @type {boolean} */
     this.isSelfSuccessor = predecessor !== null && file.self_successor === true;
     const optionalNames = !predecessor ? ["start"] : ["previous_closing", ...(this.isSelfSuccessor ? ["self_successor", "sequence_floor", "losses"] : ["approvals"])];
-    requireMembers(file, `cluster_id epoch previous_digest limits members${listPresent(file, ...optionalNames)}`);
+    requireMembers(file, `cluster_id epoch previous_digest limits members${listPresent(file, "protocol", ...optionalNames)}`);
     requireMembers(file.limits, LIMIT_RANGES.map(([name]) => name).join(" ") + listPresent(file.limits, "stamp_window_ns"));
     const members = requireArray(file.members);
     this.epochs = (predecessor?.epochs ?? []).concat(this);
@@ -368,6 +368,11 @@ class Roster {
     check((this.start ?? 1n) > 0n && (file.sequence_floor === undefined || this.floor > 0) && (file.losses === undefined || this.losses.length > 0), "start, sequence_floor or losses is zero or empty");
     const optionalTerms = this.start !== null ? [Buffer.of(1), encodeTime(this.start)] : this.isSelfSuccessor ? [Buffer.of(2), encodeUint(8, this.floor), encodeList(this.losses, encodeLoss)] : [];
     if (this.isTwoPhase) optionalTerms.push(Buffer.of(3), encodeUint(8, this.stampWindow));
+    /** @type {number} */
+    this.protocol = file.protocol ?? 0;
+    check(file.protocol === undefined || (Number.isInteger(this.protocol) && this.protocol > 5 && this.protocol < 2 ** 32 && this.isTwoPhase), "protocol is not 6 to 2^32 - 1, or lacks stamp_window_ns");
+    check(!predecessor || this.protocol === predecessor.protocol || (this.isSelfSuccessor && this.protocol > predecessor.protocol), "protocol differs from the predecessor's, except by a self-successor that raises it");
+    if (this.protocol > 0) optionalTerms.push(Buffer.of(4), encodeUint(8, this.protocol));
     this.version = optionalTerms.length > 0 ? 2 : 1;
     this.digest = computeHash(
       Buffer.from("quorate"), Buffer.of(this.version, TAG.roster), this.clusterId, encodeUint(8, file.epoch), decodeHex(file.previous_digest),

@@ -1,10 +1,12 @@
 package main
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"os"
 	"os/signal"
+	"runtime"
 	"strings"
 	"syscall"
 
@@ -12,12 +14,15 @@ import (
 
 	"github.com/hillcrest-clearing/quorate/internal/config"
 	"github.com/hillcrest-clearing/quorate/internal/daemon"
+	"github.com/hillcrest-clearing/quorate/internal/staging"
 	"github.com/hillcrest-clearing/quorate/internal/store"
+	"github.com/hillcrest-clearing/quorate/internal/version"
 )
 
 func init() {
 	if len(os.Args) > 1 && os.Args[1] == "node" {
 		daemon.CoarsenTimers()
+		runtime.LockOSThread() // For daemon.ExecuteProgram.
 	}
 }
 
@@ -43,7 +48,7 @@ is data_dir. The flag wins. Default paths and the file's paths are relative to t
 			if isCheckOnly {
 				return checkNode(command, configPath)
 			}
-			return runNode(command, configPath)
+			return runNodeAcrossUpgrades(command, configPath)
 		},
 	}
 	command.Flags().SortFlags = false
@@ -54,11 +59,30 @@ is data_dir. The flag wins. Default paths and the file's paths are relative to t
 	return command
 }
 
-func runNode(command *cobra.Command, configPath string) error {
+func runNodeAcrossUpgrades(command *cobra.Command, configPath string) error {
 	// Neither the end of a terminal session nor the reader of standard error may stop or suspend a node.
 	signal.Ignore(syscall.SIGHUP, syscall.SIGPIPE, syscall.SIGTTOU)
+	// A signal that this program has caught would not reach the next one.
+	signals := make(chan os.Signal, 1)
+	err := runNode(command, configPath, signals)
+	due, isDue := errors.AsType[*staging.DueError](err)
+	if signal.Stop(signals); !isDue {
+		return err
+	} else if len(signals) > 0 {
+		return nil
+	}
+	return daemon.ExecuteProgram(due.Program)
+}
+
+// runNode also sends SIGINT and SIGTERM to signals.
+func runNode(command *cobra.Command, configPath string, signals chan<- os.Signal) error {
 	log := daemon.NewLogWriter(command.ErrOrStderr())
+	if err := daemon.ExecuteStagedProgram(configPath, command.Flags()); err != nil {
+		fmt.Fprintf(log, "quorate: the staged binary is not usable: %v\n", err)
+	}
 	ctx, stop := newSignalContext(command)
+	signal.Notify(signals, os.Interrupt, syscall.SIGTERM)
+	context.AfterFunc(ctx, func() { signal.Stop(signals) }) // A second signal terminates the process.
 	defer stop()
 	defer log.Flush()
 	exitCode := exitCodeUsage
@@ -70,14 +94,17 @@ func runNode(command *cobra.Command, configPath string) error {
 		err = daemon.Run(ctx, settings, daemon.Environment{Logger: log.NewLogger(settings)})
 		exitCode = getNodeExitCode(err)
 	}
-	if err == nil {
-		return nil
+	if _, isDue := errors.AsType[*staging.DueError](err); err == nil || isDue {
+		return err
 	}
 	fmt.Fprintf(log, "quorate: %v\n", err) // The write of main could block.
 	return exitError{code: exitCode}
 }
 
 func checkNode(command *cobra.Command, configPath string) error {
+	if err := daemon.ExecuteStagedProgram(configPath, command.Flags()); err != nil {
+		return fmt.Errorf("the staged binary is not usable: %w", err)
+	}
 	settings, err := config.LoadNode(configPath, command.Flags())
 	if err == nil {
 		err = settings.CheckPeerNames()
@@ -95,6 +122,9 @@ func checkNode(command *cobra.Command, configPath string) error {
 		role = "a follower"
 	}
 	fmt.Fprintf(output, "The settings are valid for %s of roster %s.\n", role, settings.Roster.GetDigest())
+	if group, own := settings.GetGroupProtocol(), version.GetProtocol(); group != own && !settings.IsFollower() {
+		fmt.Fprintf(output, "WARNING: this binary speaks peer protocol %d, and the group %d. It would only serve its records.\n", own, group)
+	}
 	if inspection.IsLocked {
 		fmt.Fprintf(output, "A running node uses %s. Another can start only after it stops.\n", settings.DataDirectory)
 	}

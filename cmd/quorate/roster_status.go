@@ -100,6 +100,9 @@ func printSelfSuccession(output io.Writer, file *evidence.RosterFile) {
 	if !file.Predecessor.Roster.IsTwoPhase() {
 		fmt.Fprintln(output, "That was the upgrade from an earlier release, which has added stamp_window.")
 	}
+	if file.ChangesProtocol() {
+		fmt.Fprintf(output, "That was the upgrade to peer protocol %d.\n", roster.GetProtocol())
+	}
 	if roster.IsRecovery() {
 		fmt.Fprintf(output, "That was a restore from backups. Sequences continue above %d.\n", roster.SequenceFloor)
 	}

@@ -60,7 +60,7 @@ what to do about it. The exit code is 0 whenever the node answers.`,
 // isMember reports whether the node's key is in the group's roster. Otherwise it has no connections, and knows nothing of the members.
 func isMember(status *client.Status) bool {
 	return len(status.Upstreams) == 0 && !slices.ContainsFunc(status.Problems, func(problem client.Diagnosis) bool {
-		return problem.Code == "epoch_pending" || problem.Code == "key_removed"
+		return slices.Contains([]string{"epoch_pending", "key_removed", "upgrade_required", "upgrade_pending"}, problem.Code)
 	})
 }
 

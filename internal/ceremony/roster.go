@@ -8,12 +8,16 @@ import (
 	"time"
 
 	"github.com/hillcrest-clearing/quorate/evidence"
+	"github.com/hillcrest-clearing/quorate/internal/version"
 )
 
 // CreateRoster returns the unsigned first roster of a new cluster, with members in the given order.
 // Its Start is the time of the host clock.
 func CreateRoster(members []Member, limits evidence.Limits) (*evidence.RosterFile, error) {
 	terms := evidence.RosterTerms{Epoch: 1, Limits: limits, Start: evidence.Time(time.Now().Truncate(time.Second).UnixNano())}
+	if version.GetProtocol() != evidence.DefaultProtocol {
+		terms.Protocol = version.GetProtocol()
+	}
 	rand.Read(terms.ClusterID[:])
 	addresses := make([]string, len(members))
 	for index, member := range members {

@@ -29,6 +29,7 @@ func CreateSuccessor(current *evidence.RosterFile, change Change) (*evidence.Ros
 	}
 	terms := evidence.RosterTerms{
 		ClusterID: roster.ClusterID, Epoch: roster.Epoch + 1, PreviousDigest: roster.GetDigest(), Limits: change.Limits,
+		Protocol: roster.Protocol,
 	}
 	var addresses []string
 	for index, member := range roster.Members {

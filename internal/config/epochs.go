@@ -13,7 +13,9 @@ import (
 )
 
 // GetAdoptedRosterPath returns where the node keeps the rosters that its group has adopted. Epoch 1 needs no such file.
-func (n *Node) GetAdoptedRosterPath() string { return filepath.Join(n.DataDirectory, "roster.json") }
+func (s *Settings) GetAdoptedRosterPath() string {
+	return filepath.Join(s.DataDirectory, "roster.json")
+}
 
 // mergeAdoptedRosters sets RosterFile from configured and the data directory.
 func (n *Node) mergeAdoptedRosters(configured *evidence.RosterFile) error {
@@ -81,6 +83,7 @@ func (n *Node) selectEpoch() *evidence.RosterFile {
 	if n.IsIdle = file != adopted; n.IsIdle {
 		file, self = FindNodeKey(n.RosterFile, n.NodeKey.GetPublicKey())
 	}
+	n.IsIdle = n.IsIdle || n.HasOtherProtocol()
 	n.Roster, n.Self, n.PeerAddresses = file.Roster, self, nil
 	for index := range file.Addresses {
 		n.PeerAddresses = append(n.PeerAddresses, n.GetPeerAddress(file, index))

@@ -20,11 +20,14 @@ type loader struct {
 	Settings
 	// flags are bound to Settings. A flag is Changed if the file or the command line set it.
 	flags *pflag.FlagSet
+	// onlyKeys is nil, or has the only keys of the file that count.
+	onlyKeys []string
 }
 
 // loadSettings reads the file at path, then applies the flags that were set on commandLine, which may be nil.
-func loadSettings(path string, commandLine *pflag.FlagSet) (*loader, error) {
-	l := &loader{flags: pflag.NewFlagSet("settings", pflag.ContinueOnError)}
+// With onlyKeys, it ignores the file's other keys.
+func loadSettings(path string, commandLine *pflag.FlagSet, onlyKeys ...string) (*loader, error) {
+	l := &loader{flags: pflag.NewFlagSet("settings", pflag.ContinueOnError), onlyKeys: onlyKeys}
 	l.bindNodeFlags(l.flags)
 	l.bindClientFlags(l.flags)
 	text, err := textfile.Read(path)
@@ -55,6 +58,9 @@ func (l *loader) applyFile(text []byte) error {
 		return err
 	}
 	for _, key := range slices.Sorted(maps.Keys(document)) {
+		if l.onlyKeys != nil && !slices.Contains(l.onlyKeys, key) {
+			continue
+		}
 		if err := l.applyKey(key, document[key]); err != nil {
 			return err
 		}

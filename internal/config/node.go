@@ -19,9 +19,9 @@ type Node struct {
 	Settings
 	// RosterFile is verified. It has the epochs of roster_file, and the later ones that the node has adopted.
 	RosterFile *evidence.RosterFile
-	// Roster is the last adopted one of RosterFile. If IsIdle, it is another one: the last that has NodeKey.
+	// Roster is the last adopted one of RosterFile. If that lacks NodeKey, it is the last that has it.
 	Roster *evidence.Roster
-	// IsIdle is true if the member's key waits for its epoch, or was removed.
+	// IsIdle is true if the member's key waits for its epoch or was removed, or if HasOtherProtocol.
 	IsIdle bool
 	// Self is the index of the member whose node key is NodeKey.
 	Self    int

@@ -19,6 +19,8 @@ const RosterName = "roster.json"
 // Settings are the values of the file and the flags. Paths are usable from the working directory.
 type Settings struct {
 	DataDirectory, RosterFile, NodeKeyFile string
+	// UpgradeDirectory has the staged binaries. The node only reads it.
+	UpgradeDirectory string
 
 	// ArchiveDirectory is empty if closed periods are not copied, and LocalRetention is 0 if nothing is removed.
 	ArchiveDirectory              string
@@ -70,6 +72,7 @@ func (s *Settings) bindNodeFlags(flags *pflag.FlagSet) {
 	bindPath(flags, &s.DataDirectory, "data-dir", "data", "`directory` of all mutable state")
 	bindPath(flags, &s.RosterFile, "roster-file", RosterName, "fully signed roster `file`")
 	bindPath(flags, &s.NodeKeyFile, "node-key-file", keyfile.NodeKeyName, "`file` with this member's private node key")
+	bindPath(flags, &s.UpgradeDirectory, "upgrade-dir", "upgrade", "`directory` of the staged binaries, which the node only reads")
 
 	bindPath(flags, &s.ArchiveDirectory, "archive-dir", "", "`directory` that receives a verified copy of each closed period")
 	flags.DurationVar(&s.ArchivePeriod, "archive-period", time.Hour, "length of a period")

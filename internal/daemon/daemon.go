@@ -16,12 +16,13 @@ import (
 	"github.com/hillcrest-clearing/quorate/internal/counter"
 	"github.com/hillcrest-clearing/quorate/internal/node"
 	"github.com/hillcrest-clearing/quorate/internal/nodeerror"
+	"github.com/hillcrest-clearing/quorate/internal/staging"
 )
 
 // Environment is what a node takes from its host. Each zero field selects the production value.
 type Environment = node.Environment
 
-// Run serves until ctx ends, and then returns nil.
+// Run serves until ctx ends, and then returns nil. It returns a *staging.DueError if another program must take over.
 func Run(ctx context.Context, settings *config.Node, environment Environment) error {
 	tuneRuntime(settings.Roster.GetMemberCount())
 	environment.Counter = cmp.Or(environment.Counter, counter.NewRaw())
@@ -36,6 +37,9 @@ func Run(ctx context.Context, settings *config.Node, environment Environment) er
 	}
 	for {
 		err := run(ctx, settings, environment)
+		if due, isDue := errors.AsType[*staging.DueError](err); isDue {
+			environment.Logger.Info("executing the staged binary", "protocol", due.Protocol, "path", due.Path)
+		}
 		if !errors.Is(err, nodeerror.ErrRolledBack) {
 			return err
 		} else if ctx.Err() != nil {
@@ -69,6 +73,7 @@ func runNode(ctx context.Context, settings *config.Node, environment Environment
 	group, serverCtx := errgroup.WithContext(ctx)
 	serverCtx, stopServer := context.WithCancel(serverCtx)
 	group.Go(func() error { return member.Run(nodeCtx) })
+	group.Go(func() error { return member.WaitForUpgrade(serverCtx) })
 	group.Go(func() error {
 		defer stopServer()
 		member.WaitForRollback(serverCtx)

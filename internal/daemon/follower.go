@@ -3,11 +3,13 @@ package daemon
 import (
 	"context"
 	"errors"
-	"sync"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/hillcrest-clearing/quorate/internal/api"
 	"github.com/hillcrest-clearing/quorate/internal/config"
 	"github.com/hillcrest-clearing/quorate/internal/follower"
+	"github.com/hillcrest-clearing/quorate/internal/staging"
 )
 
 func runFollower(ctx context.Context, settings *config.Node, environment Environment) (err error) {
@@ -23,13 +25,18 @@ func runFollower(ctx context.Context, settings *config.Node, environment Environ
 		return err
 	}
 	environment.Logger.Info("follower started", "api", server.GetAddress(), "roster", settings.Roster.GetDigest())
-	var tasks sync.WaitGroup
-	defer tasks.Wait()
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
-	tasks.Go(func() {
+	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() error {
 		defer stop()
 		opened.Run(ctx)
+		return nil
 	})
-	return server.Run(ctx)
+	group.Go(func() error {
+		staged := &staging.Monitor{Directory: settings.UpgradeDirectory, Logger: environment.Logger}
+		return staged.WaitForUpgrade(ctx, func() (uint64, <-chan struct{}) { return opened.GetRoster().GetProtocol(), nil })
+	})
+	group.Go(func() error { return server.Run(ctx) })
+	return group.Wait()
 }

@@ -1,7 +1,7 @@
 // Package epoch ends an epoch, as a deterministic state machine: it does no I/O, reads no clock and starts no
 // goroutine. docs/epochs.md describes the protocol, and package model/closing checks its rules.
 //
-// A member that learns of a signed successor, or of f+1 loss statements, is sealed: it casts no more broadcast votes.
+// A member that learns of a signed successor, or of enough statements for a recovery or an upgrade, is sealed: it casts no more votes.
 // In a three-phase epoch it is sealed from its start, for the upgrade to two phases. The sealed members
 // then decide one closing, in ballots of a prepare and a commit phase. A ballot is named by its expiry in trusted time
 // and takes signatures for one block lifetime, so the wait and the answers of a rejoin cover ballots as they cover blocks.
@@ -157,12 +157,26 @@ func (c *Closer) TakeOutput() Output {
 // ProposeSuccessor seals the member in favor of successor, whose signatures and statements the caller has verified.
 // The others follow only if at most ComputeMaxLeavingCount hosts leave. It refuses if the member is sealed in favor of another.
 func (c *Closer) ProposeSuccessor(now Now, successor *evidence.RosterFile, statements ...KeyStatement) error {
-	if c.report != nil && c.report.Successor.Roster.GetDigest() != successor.Roster.GetDigest() {
+	return c.proposeReport(now, &Report{Successor: successor, KeyStatements: statements})
+}
+
+// ProposeUpgrade is ProposeSuccessor for the self-successor with protocol. The caller has verified statements,
+// which are ComputeUpgradeThreshold signatures of BuildUpgradeMessage in ascending order of member.
+func (c *Closer) ProposeUpgrade(now Now, protocol uint64, statements []Statement) error {
+	successor, err := c.NewUpgradeSuccessor(protocol)
+	if err != nil {
+		return err
+	}
+	return c.proposeReport(now, &Report{Successor: successor, Statements: statements})
+}
+
+func (c *Closer) proposeReport(now Now, report *Report) error {
+	if successor := report.Successor; c.report != nil && c.report.Successor.Roster.GetDigest() != successor.Roster.GetDigest() {
 		return fmt.Errorf("%w: the group is already closing epoch %d in favor of roster %s, not %s",
 			evidence.ErrTwoSuccessors, c.Roster.Epoch, c.report.Successor.Roster.GetDigest(), successor.Roster.GetDigest())
 	}
 	c.now = now
-	c.adoptReport(&Report{Successor: successor, KeyStatements: statements})
+	c.adoptReport(report)
 	c.sendMessage(AllPeers, c.report)
 	return nil
 }

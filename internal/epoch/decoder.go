@@ -83,7 +83,7 @@ func (d *messageDecoder) decodeMessage(from int, data []byte) (Message, error) {
 	case kindVote:
 		message = d.readVote(from, reader)
 	case kindLossStatement:
-		statement := readLossStatement(d.file.Roster, reader)
+		statement := LossStatement(readStatement(d.file.Roster, reader))
 		if message = &statement; reader.Err() == nil && !d.file.Roster.VerifySignature(statement.buildCheck(d.file.Roster)) {
 			reader.Failf("loss statement: %w", evidence.ErrInvalidSignature)
 		}
@@ -186,8 +186,8 @@ func (d *messageDecoder) readReport(reader *codec.Reader, isProposal bool) *Repo
 	}
 	report.KeyStatements = readKeyStatements(roster, reader)
 	if isSelfSuccessor(encodedSuccessor) {
-		report.LossStatements = codec.ReadList(reader, "loss statement", roster.GetFaultBound()+1, func() LossStatement {
-			return readLossStatement(roster, reader)
+		report.Statements = codec.ReadList(reader, "statement", roster.GetMemberCount(), func() Statement {
+			return readStatement(roster, reader)
 		})
 	}
 	if (report.Terms != nil) != (isProposal || report.Certificate != nil) {
@@ -210,8 +210,8 @@ func (d *messageDecoder) verifyReport(report *Report, encodedSuccessor []byte) (
 		return fmt.Errorf("terms name successor %s, expected %s", report.Terms.Successor, digest)
 	}
 	roster, certificate := d.file.Roster, report.Certificate
-	d.signatureCount += len(report.KeyStatements) + len(report.LossStatements)
-	if err := cmp.Or(verifyKeyStatements(roster, report), verifyLossStatements(roster, report)); err != nil || certificate == nil {
+	d.signatureCount += len(report.KeyStatements) + len(report.Statements)
+	if err := cmp.Or(verifyKeyStatements(roster, report), verifyStatements(roster, report)); err != nil || certificate == nil {
 		return err
 	}
 	block := BuildPrepareBlock(roster, report.Terms, certificate.Expiry)

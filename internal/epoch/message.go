@@ -116,15 +116,15 @@ type Report struct {
 	Certificate *evidence.Certificate
 	// KeyStatements are by members that get a new node key in Successor, and keep their hosts.
 	KeyStatements []KeyStatement
-	// LossStatements has f+1 in a recovery, unless there is a Certificate.
-	LossStatements []LossStatement
+	// Statements authorize a self-successor, unless there is a Certificate.
+	Statements []Statement
 }
 
 func (m *Report) getReason() Reason {
 	switch successor := m.Successor.Roster; {
 	case !successor.IsSelfSuccessor:
 		return ReasonSuccessor
-	case successor.IsRecovery() || len(m.LossStatements) > 0:
+	case successor.IsRecovery() || len(m.Statements) > 0 && !m.Successor.ChangesProtocol():
 		return ReasonRecovery
 	}
 	return ReasonUpgrade
@@ -142,7 +142,7 @@ func (m *Report) GetBallot() evidence.Time {
 func (m *Report) Append(buffer []byte) []byte { return m.appendFields(append(buffer, kindReport)) }
 
 // report: successor bytes32, see encodeSuccessor | form u8 | unless absent: terms | has certificate u8 | if so: certificate
-// | key statement count u32 | key statements | for a self-successor: loss statement count u32 | loss statements
+// | key statement count u32 | key statements | for a self-successor: statement count u32 | statements
 func (m *Report) appendFields(buffer []byte) []byte {
 	buffer = codec.AppendBytes32(buffer, encodeSuccessor(m.Successor))
 	buffer = appendOptionalTerms(buffer, m.Terms)
@@ -150,7 +150,7 @@ func (m *Report) appendFields(buffer []byte) []byte {
 		buffer = evidence.AppendCertificate(buffer, m.Certificate)
 	}
 	if buffer = codec.AppendList(buffer, m.KeyStatements, appendKeyStatement); m.Successor.Roster.IsSelfSuccessor {
-		buffer = codec.AppendList(buffer, m.LossStatements, appendLossStatement)
+		buffer = codec.AppendList(buffer, m.Statements, appendStatement)
 	}
 	return buffer
 }
@@ -175,7 +175,7 @@ type Proposal struct {
 
 func (m *Proposal) getReport() *Report {
 	if m.Certificate == nil {
-		return &Report{Successor: m.Successor, KeyStatements: m.KeyStatements, LossStatements: m.LossStatements}
+		return &Report{Successor: m.Successor, KeyStatements: m.KeyStatements, Statements: m.Statements}
 	}
 	return &m.Report
 }

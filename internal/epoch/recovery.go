@@ -28,10 +28,10 @@ func (c *Closer) addLossStatement(statement *LossStatement) {
 		return
 	}
 	c.peers[statement.Member].lossStatement = statement
-	var statements []LossStatement
+	var statements []Statement
 	for index := range c.peers {
 		if held := c.peers[index].lossStatement; held != nil {
-			statements = append(statements, *held)
+			statements = append(statements, Statement(*held))
 		}
 	}
 	if len(statements) != c.Roster.GetFaultBound()+1 {
@@ -39,7 +39,7 @@ func (c *Closer) addLossStatement(statement *LossStatement) {
 	}
 	// A roster above evidence.MaxClosingMemberCount has no successor.
 	if successor, err := c.NewSelfSuccessor(evidence.Recovery{}); err == nil {
-		c.adoptReport(&Report{Successor: successor, LossStatements: statements})
+		c.adoptReport(&Report{Successor: successor, Statements: statements})
 	}
 }
 
@@ -86,9 +86,9 @@ func (c *Closer) acceptsSuccessor(proposed *Report) bool {
 	return isKnown && successor.SequenceFloor == expected.SequenceFloor && slices.Equal(successor.Losses, expected.Losses)
 }
 
-// readMissingLinks allows for skipped links and a missing tail in each chain of each epoch.
+// readMissingLinks allows for skipped links and a missing tail in each chain of each epoch, and for 512 holes.
 func (d *Decoder) readMissingLinks(reader *codec.Reader) []evidence.Loss {
-	missing, maxCount := evidence.ReadLosses(reader), 0
+	missing, maxCount := evidence.ReadLosses(reader), 512
 	for file := d.file; file != nil; file = file.Predecessor {
 		maxCount += 2 * file.Roster.GetMemberCount()
 	}

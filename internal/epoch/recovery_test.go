@@ -63,13 +63,13 @@ func TestLiarsSealNobodyForARecovery(t *testing.T) {
 			t.Fatalf("the report after the statement of member %d is %v, expected one only after f+1 statements", member, voter.GetReport())
 		}
 	}
-	valid := voter.GetReport().LossStatements
-	for expected, statements := range map[string][]LossStatement{
+	valid := voter.GetReport().Statements
+	for expected, statements := range map[string][]Statement{
 		"expected 3":      valid[:2],
 		"ascending order": {valid[0], valid[1], valid[1]},
 		"signature":       {valid[0], valid[1], {Member: 3, Signature: valid[2].Signature}},
 	} {
-		_, err := s.decoder.DecodeReport((&Report{Successor: voter.GetReport().Successor, LossStatements: statements}).Append(nil))
+		_, err := s.decoder.DecodeReport((&Report{Successor: voter.GetReport().Successor, Statements: statements}).Append(nil))
 		if err == nil || !strings.Contains(err.Error(), expected) {
 			t.Errorf("the error is %v, expected %q", err, expected)
 		}

@@ -1,24 +1,32 @@
 package epoch
 
 import (
+	"cmp"
 	"errors"
 
 	"github.com/hillcrest-clearing/quorate/evidence"
 	"github.com/hillcrest-clearing/quorate/internal/codec"
 )
 
-// selfSuccessorMarker starts no JSON text.
-const selfSuccessorMarker = 0
+// The markers start no JSON text.
+const (
+	selfSuccessorMarker = iota
+	upgradeMarker
+)
 
-// encodeSuccessor returns the JSON of a signed successor, and for a self-successor: selfSuccessorMarker u8 | recovery.
+// encodeSuccessor returns the JSON of a signed successor. For a self-successor it returns
+// selfSuccessorMarker u8 | recovery, or upgradeMarker u8 | protocol u64.
 func encodeSuccessor(successor *evidence.RosterFile) []byte {
+	if successor.ChangesProtocol() {
+		return codec.AppendUint64([]byte{upgradeMarker}, successor.Roster.Protocol)
+	}
 	if successor.Roster.IsSelfSuccessor {
 		return evidence.AppendRecovery([]byte{selfSuccessorMarker}, successor.Roster.Recovery)
 	}
 	return successor.EncodeLastEpoch()
 }
 
-func isSelfSuccessor(data []byte) bool { return len(data) > 0 && data[0] == selfSuccessorMarker }
+func isSelfSuccessor(data []byte) bool { return len(data) > 0 && data[0] <= upgradeMarker }
 
 // decodeSuccessor is the inverse of encodeSuccessor, for a successor of file.
 func decodeSuccessor(file *evidence.RosterFile, data []byte) (*evidence.RosterFile, error) {
@@ -30,9 +38,12 @@ func decodeSuccessor(file *evidence.RosterFile, data []byte) (*evidence.RosterFi
 		return successor, err
 	}
 	reader := codec.NewReader(data[1:])
-	recovery := evidence.ReadRecovery(reader)
-	if err := reader.Finish(); err != nil {
-		return nil, err
+	var successor *evidence.RosterFile
+	var err error
+	if data[0] == upgradeMarker {
+		successor, err = file.NewUpgradeSuccessor(reader.ReadUint64())
+	} else {
+		successor, err = file.NewSelfSuccessor(evidence.ReadRecovery(reader))
 	}
-	return file.NewSelfSuccessor(recovery)
+	return successor, cmp.Or(reader.Finish(), err)
 }

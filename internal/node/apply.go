@@ -14,6 +14,9 @@ import (
 	"github.com/hillcrest-clearing/quorate/internal/wait"
 )
 
+var errClosingUnfinished = nodeerror.NewCaused(nodeerror.ErrOutcomeUnknown,
+	"the group is closing its epoch, and has not finished: run the same command again")
+
 // ApplyRoster makes the group adopt file, and returns once this node has stored that. It succeeds at once if the
 // group has adopted file before. With any error but ErrOutcomeUnknown, the group does not adopt file because of this call.
 func (n *Node) ApplyRoster(ctx context.Context, file *evidence.RosterFile) error {
@@ -40,8 +43,7 @@ func (n *Node) ApplyRoster(ctx context.Context, file *evidence.RosterFile) error
 			return err
 		}
 		if _, ok := wait.ForValue(ctx, n.publisher.GetReplacedSignal()); !ok {
-			return nodeerror.NewCaused(nodeerror.ErrOutcomeUnknown,
-				"the group is closing its epoch, and has not finished: run the same command again")
+			return errClosingUnfinished
 		}
 	}
 }
@@ -60,7 +62,10 @@ func (n *Node) proposeSuccessor(ctx context.Context, successor, applied *evidenc
 	case !health.HasTime:
 		return nodeerror.ErrTimeUnavailable
 	default:
-		if statements, err = n.waitForViableSuccessor(ctx, successor, applied); err != nil {
+		if err := n.repeatCheck(ctx, func() (err error) {
+			statements, err = n.checkSuccessor(ctx, successor, applied)
+			return err
+		}); err != nil {
 			return err
 		}
 	}
@@ -82,19 +87,17 @@ func extendProbeTimeout(ctx context.Context) (context.Context, context.CancelFun
 	return context.WithCancel(ctx)
 }
 
-// waitForViableSuccessor repeats checkSuccessor until the peers' heartbeats are newer than the call: a member that has just
+// repeatCheck repeats a failed check until the peers' heartbeats are newer than the call: a member that has just
 // become ready still counts as catching up. It succeeds if the epoch is sealed meanwhile, since the closer then decides.
-func (n *Node) waitForViableSuccessor(
-	ctx context.Context, successor, applied *evidence.RosterFile,
-) (statements []epoch.KeyStatement, err error) {
+func (n *Node) repeatCheck(ctx context.Context, check func() error) (err error) {
 	const pollInterval = 100 * time.Millisecond
 	polls, cancel := context.WithTimeout(ctx, min(max(minProbeTimeout, n.roster.Limits.BlockLifetime), publish.ComputeSendTimeout(ctx)))
 	defer cancel()
 	wait.ForCondition(polls, pollInterval, func() bool {
-		if statements, err = n.checkSuccessor(ctx, successor, applied); n.driver.isSealed.Load() {
+		if err = check(); n.driver.isSealed.Load() {
 			err = nil
 		}
 		return err == nil
 	})
-	return statements, err
+	return err
 }

@@ -19,9 +19,10 @@ const (
 	kindHostReportQuery wire.Kind = 151 // The answer is a hostReport.
 	kindStartQuery      wire.Kind = 152 // epoch u64. The answer is Store.GetGapHeight u64, for each member of that epoch.
 	kindAddressQuery    wire.Kind = 153 // See package addressbook.
+	kindUpgradeQuery    wire.Kind = 154 // The answer is a reconfig.UpgradeReport.
 )
 
-func isPeerQueryKind(kind wire.Kind) bool { return kindPeerReply <= kind && kind <= kindAddressQuery }
+func isPeerQueryKind(kind wire.Kind) bool { return kindPeerReply <= kind && kind <= kindUpgradeQuery }
 
 // peerQueries matches the replies of peers with the calls that wait for them.
 type peerQueries struct {
@@ -73,6 +74,10 @@ func (q *peerQueries) handleMessage(peer int, data []byte) (err error) {
 	case kindHostReportQuery:
 		if err = reader.Finish(); err == nil {
 			answer, work.SignatureCount = new(q.node.buildHostReport()).encode(), hostReportSignatureCount
+		}
+	case kindUpgradeQuery:
+		if err = reader.Finish(); err == nil {
+			answer, work.SignatureCount = q.node.buildUpgradeReport().Encode(), hostReportSignatureCount
 		}
 	case kindAddressQuery:
 		answer, err = q.node.addresses.BuildAnswer(reader, q.node.network.IsReachable)

@@ -14,6 +14,7 @@ import (
 	"github.com/hillcrest-clearing/quorate/internal/disk"
 	"github.com/hillcrest-clearing/quorate/internal/history"
 	"github.com/hillcrest-clearing/quorate/internal/publish"
+	"github.com/hillcrest-clearing/quorate/internal/staging"
 	"github.com/hillcrest-clearing/quorate/internal/store"
 	"github.com/hillcrest-clearing/quorate/internal/store/superblock"
 	"github.com/hillcrest-clearing/quorate/internal/wait"
@@ -25,6 +26,7 @@ type Service struct {
 	history     *history.History
 	superblock  *superblock.Superblock
 	addressBook *addressbook.Book
+	staged      *staging.Monitor
 	// startedAt is after the data directory was locked, and before any vote of this process.
 	startedAt broadcast.Now
 	node      atomic.Pointer[Node]
@@ -55,7 +57,7 @@ func Open(settings *config.Node, environment Environment) (*Service, error) {
 	}
 	s.startedAt = broadcast.Now{SuspendCount: environment.Counter.CountSuspends(), Counter: environment.Counter.Read()}
 	s.closed, s.rollbackSignal = newClosedEpochs(environment.Logger), make(chan struct{}, 1)
-	s.publishing = publish.NewProcess()
+	s.publishing, s.staged = publish.NewProcess(), &staging.Monitor{Directory: settings.UpgradeDirectory, Logger: environment.Logger}
 	s.addressBook = addressbook.Open(settings.DataDirectory, settings.Settings.RosterFile)
 	node, err := openNode(s, settings)
 	if err != nil {
@@ -237,6 +239,9 @@ func (n *Node) logEpoch() {
 		n.logger.Warn("the rosters on disk are not the adopted ones", "error", warning)
 	}
 	switch epoch := n.getAdoptedEpoch(); {
+	case n.settings.HasOtherProtocol():
+		n.logger.Warn("this binary does not speak the group's peer protocol: it only serves its records until one that does replaces it",
+			"epoch", epoch, "protocol", n.settings.GetGroupProtocol())
 	case n.settings.IsIdle && n.roster.Epoch > epoch:
 		n.logger.Warn("waiting for the group to adopt the roster that has this node's key", "epoch", n.roster.Epoch)
 	case n.settings.IsIdle:

@@ -7,6 +7,7 @@ import (
 	"github.com/hillcrest-clearing/quorate/internal/broadcast"
 	"github.com/hillcrest-clearing/quorate/internal/conflict"
 	"github.com/hillcrest-clearing/quorate/internal/health"
+	"github.com/hillcrest-clearing/quorate/internal/staging"
 )
 
 // Health is the state that decides how the node answers requests.
@@ -43,11 +44,14 @@ type Status struct {
 	Conflicts []conflict.Conflict
 	// AwaitedPeers are the members for whose backups the node waits, because more than f have lost state.
 	AwaitedPeers []int
-	// IsIdle is true if the node's key is not in the roster of AdoptedEpoch, and IsSealed if it is closing that epoch.
+	// IsIdle is true if the node's key or protocol is not that of AdoptedEpoch, and IsSealed if it is closing that epoch.
 	IsIdle, IsSealed bool
 	AdoptedEpoch     uint64
 	// IsUpgrading is true if that epoch has three phases, so that the node can only close it.
 	IsUpgrading bool
+	// Protocol is that of AdoptedEpoch.
+	Protocol uint64
+	Staged   staging.State
 }
 
 // GetHealth returns the current health. It takes no lock.
@@ -80,6 +84,7 @@ func (n *Node) GetStatus() Status {
 
 		Storage: n.getStorageState(), Conflicts: *n.conflicts.conflicts.Load(), IsUpgrading: !n.roster.IsTwoPhase(),
 	}
+	status.Protocol, status.Staged = n.settings.GetGroupProtocol(), n.service.staged.GetState()
 	status.WriteFailures = n.service.writeFailures.ListFailures()
 	status.Senders, status.FormerSequences = make([]SenderStatus, n.roster.GetMemberCount()), map[string]uint64{}
 	for sender, sequence := range n.history.ListLastSequences() {

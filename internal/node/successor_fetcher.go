@@ -54,8 +54,8 @@ func (f *successorFetcher) requestFetch(peer int) {
 func (f *successorFetcher) runFetches(ctx context.Context) {
 	var fetches sync.WaitGroup
 	defer fetches.Wait()
-	// A node that waits for its epoch dials nobody.
-	if f.node.roster.Epoch > f.node.getAdoptedEpoch() {
+	// A node that waits for its epoch or its protocol dials nobody.
+	if f.node.roster.Epoch > f.node.getAdoptedEpoch() || f.node.settings.HasOtherProtocol() {
 		fetches.Go(func() {
 			for isRunning := true; isRunning; isRunning = wait.ForDuration(ctx, successorFetchInterval) {
 				f.requestFetch(rand.IntN(len(f.isFetching)))

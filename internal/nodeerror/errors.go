@@ -13,7 +13,7 @@ var (
 	ErrTimeUnavailable    = errors.New("the node has no trusted time")
 	ErrCatchingUp         = errors.New("the node is catching up")
 	ErrFenced             = fmt.Errorf("%w: it is a standby until the other process with this member's key ends", ErrCatchingUp)
-	ErrIdle               = NewCaused(ErrNoQuorum, "the node's key is not in the roster of the current epoch")
+	ErrIdle               = NewCaused(ErrNoQuorum, "the roster of the current epoch lacks the node's key, or has another peer protocol")
 	ErrEpochClosing       = fmt.Errorf("%w: the group is changing its roster", ErrCatchingUp)
 	ErrUnsettled          = fmt.Errorf("%w: the group has yet to settle what the node sent earlier", ErrCatchingUp)
 	ErrSuperseded         = NewCaused(ErrCatchingUp, "a process with this member's key took over during this request: send it again")

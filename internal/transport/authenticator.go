@@ -16,14 +16,15 @@ import (
 
 	"github.com/hillcrest-clearing/quorate/evidence"
 	"github.com/hillcrest-clearing/quorate/internal/codec"
+	"github.com/hillcrest-clearing/quorate/internal/version"
 )
 
 // applicationProtocol is the ALPN name of this package's hello and frames, and of the messages and voting rules
 // above them. Members with different names must not connect, since their rules are not safe together.
-const applicationProtocol = "quorate/5"
+var applicationProtocol = fmt.Sprint("quorate/", version.GetProtocol())
 
 // protocolAdvice is also offered as an ALPN name, because a server of any release logs the names that it refuses.
-const protocolAdvice = "the members run different releases, and one needs peer protocol " + applicationProtocol +
+var protocolAdvice = "the members run different releases, and one needs peer protocol " + applicationProtocol +
 	": upgrade the older node, as CHANGELOG.md describes"
 
 // unknownMember stands for the peer of an inbound connection until it is authenticated.
