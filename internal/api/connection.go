@@ -31,7 +31,9 @@ type connection struct {
 	// anonymousSlot is held until the first valid token, and slot until Close.
 	slot, anonymousSlot *lease
 	isAuthenticated     bool
-	header              headerLimiter
+	// hasReadBody is true once the handler of the current request has read its body to the end.
+	hasReadBody bool
+	header      headerLimiter
 }
 
 type connectionKey struct{}
@@ -42,6 +44,9 @@ func attachConnection(ctx context.Context, accepted net.Conn) context.Context {
 }
 
 func unwrapConnection(accepted net.Conn) *connection {
+	if resumed, isResumed := accepted.(*resumedStream); isResumed {
+		accepted = resumed.duplexStream
+	}
 	if encrypted, isEncrypted := accepted.(*tls.Conn); isEncrypted {
 		accepted = encrypted.NetConn()
 	}
@@ -57,7 +62,7 @@ func (s *Server) recordConnectionState(accepted net.Conn, state http.ConnState) 
 	switch c := unwrapConnection(accepted); state {
 	case http.StateActive:
 		c.endWait()
-		c.header = headerLimiter{}
+		c.header, c.hasReadBody = headerLimiter{}, false
 	case http.StateNew, http.StateIdle:
 		c.beginWait()
 		c.header = headerLimiter{stream: accepted, computeLimit: s.computeHeaderLimit, limit: baseHeaderSize}

@@ -34,15 +34,15 @@ const (
 
 	// maxPublishSize admits the largest content with every byte escaped as \u00XX.
 	maxPublishSize = 8 * evidence.MaxBodySize
-	// requestOverhead is charged to the publish budget for each request, in addition to its body.
-	requestOverhead = 8 << 10
+	// requestOverhead and itemOverhead are the memory that a pending request and each of its bulletins take beside the body.
+	requestOverhead, itemOverhead = 24 << 10, 640
 	// Requests above bulkRequestSize use at most half of the processors for decoding, and are refused
 	// undecoded during an overload. Otherwise they would delay votes and time rounds.
 	bulkRequestSize = 16 << 10
 	// Requests above smallRequestSize share largeBudgetSize, so they cannot starve the small ones.
 	smallRequestSize = 128 << 10
 	largeBudgetSize  = 2 * (client.MaxBatchSize + requestOverhead)
-	totalBudgetSize  = largeBudgetSize + 16<<20
+	totalBudgetSize  = largeBudgetSize + 32<<20
 )
 
 var (

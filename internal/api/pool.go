@@ -49,6 +49,12 @@ func newPool(limits poolLimits) *pool {
 // newLease returns a lease of size 0.
 func (p *pool) newLease(holder *connection) *lease { return &lease{pool: p, holder: holder} }
 
+func (p *pool) countLeases() int {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return len(p.leases)
+}
+
 // acquireUnits adds size to the lease, or returns a refusal. It never refuses if size is free at the call, even if ctx has ended.
 func (l *lease) acquireUnits(ctx context.Context, size int64) error {
 	p := l.pool

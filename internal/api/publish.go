@@ -151,6 +151,11 @@ func (s *Server) readContents(
 	if err != nil {
 		return publishRequest{}, err
 	}
+	if maxSize == client.MaxBatchSize {
+		if err := body.reserveItems(data); err != nil {
+			return publishRequest{}, err
+		}
+	}
 	// The token may have been revoked or limited during a slow upload.
 	current, err := s.tokens.authorizeRequest(request, rolePublish)
 	if err != nil {

@@ -64,7 +64,7 @@ func writeRecord(response http.ResponseWriter, status int, record *evidence.Reco
 // writeRecordList writes {"bulletins":[...]} with trailingMembers before the closing brace, in bounded memory.
 func writeRecordList(response http.ResponseWriter, status, count int, getRecord func(index int) *evidence.Record, trailingMembers string) {
 	response.Header()["Content-Type"] = jsonContentType
-	response.WriteHeader(status)
+	isChunked := false
 	buffer := acquireBuffer()
 	defer releaseBuffer(buffer)
 	*buffer = append(*buffer, `{"bulletins":[`...)
@@ -73,6 +73,10 @@ func writeRecordList(response http.ResponseWriter, status, count int, getRecord 
 			*buffer = append(*buffer, ',')
 		}
 		if *buffer = append(getRecord(index).AppendJSONMembers(append(*buffer, '{')), '}'); len(*buffer) >= writeThreshold {
+			if !isChunked {
+				response.WriteHeader(status)
+				isChunked = true
+			}
 			if _, err := response.Write(*buffer); err != nil {
 				return
 			}
@@ -80,5 +84,9 @@ func writeRecordList(response http.ResponseWriter, status, count int, getRecord 
 		}
 	}
 	*buffer = append(append(append(*buffer, ']'), trailingMembers...), "}\n"...)
+	if !isChunked {
+		writeBody(response, status, jsonContentType, *buffer)
+		return
+	}
 	_, _ = response.Write(*buffer)
 }

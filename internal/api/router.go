@@ -116,6 +116,7 @@ func (s *Server) newEndpointHandler(endpoint endpoint) http.HandlerFunc {
 		if s.auditRequest(&endpoint, request, query.token, err); err != nil {
 			s.writeProblem(response, request, err)
 		}
+		s.resumed.detachConnection(response, request)
 	}
 }
 

@@ -91,6 +91,7 @@ type Server struct {
 	clusterID  evidence.Digest
 	logger     *slog.Logger
 	listener   net.Listener
+	resumed    *resumeListener
 	tokens     *tokenChecker
 	rates      publishRates
 	audit      *audit.Log
@@ -130,6 +131,7 @@ func NewServer(config Config) (*Server, error) {
 	if s.listener, err = openListener(config.ListenAddress); err != nil {
 		return nil, fmt.Errorf("api_listen: %w", err)
 	}
+	s.resumed = newResumeListener(s.listener.Addr())
 	if s.certificate != nil {
 		s.listener = tls.NewListener(s.listener, newTLSConfig(s.certificate))
 	}
@@ -166,8 +168,9 @@ func (s *Server) Run(ctx context.Context) error {
 		ErrorLog:          slog.NewLogLogger(s.logger.Handler(), slog.LevelWarn),
 	}
 	defer server.Close()
-	failure := make(chan error, 1)
+	failure := make(chan error, 2)
 	go func() { failure <- server.Serve(s.listener) }()
+	go func() { failure <- server.Serve(s.resumed) }()
 	select {
 	case err := <-failure:
 		return fmt.Errorf("serve the API: %w", err)

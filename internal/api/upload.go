@@ -44,6 +44,11 @@ func (u *upload) reserveBytes(bodySize int64) error {
 	return u.all.acquireUnits(u.ctx, increment)
 }
 
+// reserveItems extends the leases by the decoded form of data. Each bulletin, and its headers, opens a JSON object.
+func (u *upload) reserveItems(data []byte) error {
+	return u.all.acquireUnits(u.ctx, itemOverhead*int64(min(bytes.Count(data, []byte("{")), client.MaxBatchCount)))
+}
+
 // Read extends the leases as a body without Content-Length arrives.
 func (u *upload) Read(buffer []byte) (int, error) {
 	size, err := u.body.Read(buffer)
@@ -75,6 +80,7 @@ func (u *upload) readBody(response http.ResponseWriter, request *http.Request, m
 		u.connection.beginWait()
 		data := bytes.NewBuffer(make([]byte, 0, expectedSize+bytes.MinRead))
 		if _, err = data.ReadFrom(u); err == nil {
+			u.connection.hasReadBody = true
 			return data.Bytes(), nil
 		}
 	}
@@ -83,7 +89,8 @@ func (u *upload) readBody(response http.ResponseWriter, request *http.Request, m
 	// sending would see an unknown outcome in place of this refusal.
 	if u.readSize > 0 || request.Header.Get("Expect") == "" {
 		u.connection.beginWait()
-		_, _ = io.CopyN(io.Discard, request.Body, 4*client.MaxBatchSize)
+		_, discardErr := io.CopyN(io.Discard, request.Body, 4*client.MaxBatchSize)
+		u.connection.hasReadBody = errors.Is(discardErr, io.EOF)
 	}
 	if _, isTooLarge := errors.AsType[*http.MaxBytesError](err); isTooLarge {
 		return nil, newProblem(client.CodeTooLarge,

@@ -1,0 +1,130 @@
+package api
+
+import (
+	"context"
+	"io"
+	"net"
+	"net/http"
+	"runtime"
+	"slices"
+	"time"
+)
+
+// maxAttachedCount is the number of connections above which publishers leave net/http between requests.
+// There an idle connection keeps 8 KiB of buffers and a grown stack, which every collection scans.
+const maxAttachedCount = 1024
+
+// duplexStream is a *connection, or TLS on one.
+type duplexStream interface {
+	net.Conn
+	CloseWrite() error
+}
+
+// resumedStream is a stream of which unread has been read, but not parsed.
+type resumedStream struct {
+	duplexStream
+	unread []byte
+}
+
+func (s *resumedStream) Read(buffer []byte) (int, error) {
+	if len(s.unread) == 0 {
+		return s.duplexStream.Read(buffer)
+	}
+	size := copy(buffer, s.unread)
+	s.unread = s.unread[size:]
+	return size, nil
+}
+
+// resumeListener accepts the detached connections that have a request, in the order of arrival.
+type resumeListener struct {
+	address net.Addr
+	ready   chan *resumedStream
+	// ctx ends with Close.
+	ctx    context.Context
+	cancel context.CancelFunc
+}
+
+func newResumeListener(address net.Addr) *resumeListener {
+	ctx, cancel := context.WithCancel(context.Background())
+	return &resumeListener{address: address, ready: make(chan *resumedStream), ctx: ctx, cancel: cancel}
+}
+
+// Accept first yields to the runnable goroutines.
+// Thousands of requests then wait here, and not in the run queue before votes and time rounds.
+func (l *resumeListener) Accept() (net.Conn, error) {
+	runtime.Gosched()
+	select {
+	case stream := <-l.ready:
+		return stream, nil
+	case <-l.ctx.Done():
+		return nil, net.ErrClosed
+	}
+}
+
+func (l *resumeListener) Addr() net.Addr { return l.address }
+
+// Close also closes the detached connections.
+func (l *resumeListener) Close() error {
+	l.cancel()
+	return nil
+}
+
+// detachConnection takes the connection of request from net/http, if the server has many and the exchange is complete.
+// It must be the last call of a handler.
+func (l *resumeListener) detachConnection(response http.ResponseWriter, request *http.Request) {
+	holder, header := getConnection(request), response.Header()
+	isReusable := request.ProtoAtLeast(1, 1) && !request.Close && header["Connection"] == nil
+	if !holder.hasReadBody || header["Content-Length"] == nil || !isReusable || holder.slot.pool.countLeases() <= maxAttachedCount {
+		return
+	}
+	controller := http.NewResponseController(response)
+	if controller.Flush() != nil {
+		return
+	}
+	hijacked, buffers, err := controller.Hijack()
+	if err != nil {
+		holder.Close()
+		return
+	}
+	stream, wasResumed := hijacked.(*resumedStream)
+	if !wasResumed {
+		stream = &resumedStream{duplexStream: hijacked.(duplexStream)}
+	}
+	pipelined, _ := buffers.Peek(buffers.Reader.Buffered()) // Buffered bytes cause no error.
+	stream.unread = slices.Concat(pipelined, stream.unread)
+	holder.beginWait()
+	go l.resumeStream(stream, holder)
+}
+
+// resumeStream passes stream to Accept once its next request begins.
+func (l *resumeListener) resumeStream(stream *resumedStream, holder *connection) {
+	defer context.AfterFunc(l.ctx, func() { holder.Close() })()
+	if err := stream.waitForRequest(); err != nil {
+		stream.Close()
+		return
+	}
+	holder.endWait()
+	select {
+	case l.ready <- stream:
+	case <-l.ctx.Done():
+		holder.Close()
+	}
+}
+
+// waitForRequest reads at least one byte into unread. Like net/http, it skips a few line ends after the previous body.
+func (s *resumedStream) waitForRequest() error {
+	const maxLineEndSize = 4
+	if err := s.SetReadDeadline(time.Now().Add(idleTimeout)); err != nil {
+		return err
+	}
+	first := make([]byte, 1)
+	for skippedSize := 0; ; skippedSize++ {
+		if _, err := io.ReadFull(s, first); err != nil {
+			return err
+		}
+		if first[0] != '\r' && first[0] != '\n' || skippedSize == maxLineEndSize {
+			s.unread = slices.Concat(first, s.unread)
+			return nil
+		}
+	}
+}
