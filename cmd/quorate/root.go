@@ -22,6 +22,7 @@ members lie or crash.`,
 		newInitCommand(),
 		newNodeCommand(),
 		newArchiveCommand(),
+		newUpgradeCommand(),
 	)
 	addCommandGroup(root, "Use a node:",
 		newPublishCommand(),

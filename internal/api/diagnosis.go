@@ -184,6 +184,7 @@ func (d *diagnoser) diagnoseReadiness() {
 			"Stop the other process, such as a copy on an old host. If it is not yours, the key is compromised: tell the other members.")
 	}
 	switch state := &d.state.broadcast; {
+	case d.diagnoseUpgrade():
 	case state.IsIdle && d.status.Epoch > state.AdoptedEpoch:
 		d.addError("epoch_pending", fmt.Sprintf("This node's key belongs to epoch %d, and the group is in epoch %d as far as it knows.",
 			d.status.Epoch, state.AdoptedEpoch), "Run `quorate roster apply` at a current member. The node then joins by itself.")

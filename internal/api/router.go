@@ -59,6 +59,8 @@ func (s *Server) listEndpoints() []endpoint {
 		{get, "/v1/time/log", roleReadTopics, []string{"from_time", "to_time", "epoch"}, exports, timed(schedule(s.handleGetSyncLog))},
 		{get, "/v1/roster", roleReadTopics, nil, statuses, s.handleGetRoster},
 		{post, "/v1/roster", roleOperate, []string{"timeout"}, nil, write(s.handleApplyRoster)},
+		{get, "/v1/upgrade", roleOperate, nil, statuses, write(s.handleGetUpgrade)},
+		{post, "/v1/upgrade", roleOperate, []string{"protocol", "timeout"}, nil, write(s.handleApplyUpgrade)},
 		{get, "/v1/status", roleReadTopics, nil, statuses, s.handleGetStatus},
 		{get, "/healthz", rolePublic, nil, nil, handleLiveness},
 		{get, "/readyz", rolePublic, nil, nil, s.handleReadiness},

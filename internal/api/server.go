@@ -23,6 +23,7 @@ import (
 	"github.com/hillcrest-clearing/quorate/internal/history"
 	"github.com/hillcrest-clearing/quorate/internal/node"
 	"github.com/hillcrest-clearing/quorate/internal/publish"
+	"github.com/hillcrest-clearing/quorate/internal/reconfig"
 	"github.com/hillcrest-clearing/quorate/internal/ratelimit"
 	"github.com/hillcrest-clearing/quorate/internal/timekeeper"
 	"github.com/hillcrest-clearing/quorate/internal/transport"
@@ -53,6 +54,8 @@ type Backend interface {
 	IsOverloaded(client *publish.Client) bool
 	GetStatus() node.Status
 	ApplyRoster(ctx context.Context, file *evidence.RosterFile) error
+	CollectUpgradeReports(ctx context.Context) reconfig.UpgradeReports
+	ApplyUpgrade(ctx context.Context, protocol uint64) error
 	// GetSigner returns the node key, which signs exports.
 	GetSigner() evidence.Signer
 	GetTimekeeper() *timekeeper.Keeper
