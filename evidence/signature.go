@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"iter"
+	"sync"
 
 	"github.com/oasisprotocol/curve25519-voi/curve"
 	"github.com/oasisprotocol/curve25519-voi/curve/scalar"
@@ -40,12 +41,43 @@ func (k *PublicKey) UnmarshalText(text []byte) error { return decodeHex(k[:], te
 
 // validateEncoding checks that k canonically encodes a point of prime order.
 func (k PublicKey) validateEncoding() error {
+	if validKeys.containsKey(k) {
+		return nil
+	}
 	compressed := curve.CompressedEdwardsY(k)
 	point, err := curve.NewEdwardsPoint().SetCompressedY(&compressed)
 	if err != nil || !compressed.IsCanonicalVartime() || point.IsSmallOrder() || !isTorsionFree(point) {
 		return fmt.Errorf("key %x is not the canonical encoding of a point of prime order", k[:])
 	}
+	validKeys.addKey(k)
 	return nil
+}
+
+// validKeys caches the successes of validateEncoding, which take 50 µs each. Successive rosters have mostly the same keys.
+var validKeys = keySet{keys: map[PublicKey]struct{}{}}
+
+// keySet is safe for concurrent use. It is cleared when it has maxCachedKeyCount keys.
+type keySet struct {
+	mutex sync.Mutex
+	keys  map[PublicKey]struct{}
+}
+
+const maxCachedKeyCount = 8192
+
+func (s *keySet) containsKey(key PublicKey) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	_, isPresent := s.keys[key]
+	return isPresent
+}
+
+func (s *keySet) addKey(key PublicKey) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if len(s.keys) == maxCachedKeyCount {
+		clear(s.keys)
+	}
+	s.keys[key] = struct{}{}
 }
 
 // isTorsionFree is point.IsTorsionFree in variable time, which is faster.

@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"time"
 
 	"github.com/go-json-experiment/json"
 
@@ -117,11 +118,22 @@ func (b *Book) SyncFiles() error {
 	return err
 }
 
-// RunSyncs passes the result of SyncFiles to recordResult at once, in each pollInterval, and after ctx has ended.
+// RunSyncs passes the result of SyncFiles to recordResult at once, periodically, and after ctx has ended.
 func (b *Book) RunSyncs(ctx context.Context, recordResult func(error)) {
 	recordResult(b.SyncFiles())
-	for isRunning := true; isRunning; {
+	for isRunning, syncedAt := true, time.Now(); isRunning; {
 		isRunning = wait.ForPeriod(ctx, pollInterval)
-		recordResult(b.SyncFiles())
+		// A write takes time in proportion to the member count, and each first handshake changes the book.
+		const writePeriodPerMember = 30 * time.Millisecond
+		b.fileMutex.Lock()
+		b.readRosterFile()
+		b.fileMutex.Unlock()
+		b.mutex.Lock()
+		writePeriod := time.Duration(len(b.state.Members)) * writePeriodPerMember
+		b.mutex.Unlock()
+		if !isRunning || time.Since(syncedAt) >= writePeriod {
+			recordResult(b.SyncFiles())
+			syncedAt = time.Now()
+		}
 	}
 }

@@ -3,6 +3,7 @@ package addressbook
 import (
 	"context"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"github.com/hillcrest-clearing/quorate/internal/codec"
@@ -48,7 +49,8 @@ func (v *View) queryRandomPeer(ctx context.Context, isReachable func(member int)
 			continue
 		}
 		// A faulty peer can replay an outdated record of this epoch. It lasts until the next answer, and has a slot of its own.
-		if relayed := readRecord(reader); reader.Err() == nil && relayed.isSignedBy(v.roster, member) {
+		relayed := readRecord(reader)
+		if reader.Err() == nil && !slices.Contains(v.ListCandidates(member), relayed.address) && relayed.isSignedBy(v.roster, member) {
 			v.book.mutex.Lock()
 			v.members[member].relayed = relayed
 			v.book.mutex.Unlock()

@@ -13,7 +13,8 @@ const (
 	// A host is oversubscribed above both of these numbers. The timers of a smaller group are too short for the slack.
 	maxNodesPerCore, maxNodeCount = 4, 100
 	oversubscribedThreadCount     = "2"
-	oversubscribedTimerSlack      = 2 * time.Millisecond
+	// The timer slack is a third of the time for which a node waits if each of the others on its core runs for a millisecond.
+	timerSlackPerNode = time.Millisecond / 3
 )
 
 // StartNode starts command as one of nodeCount nodes on this host. The caller has locked its thread.
@@ -24,7 +25,7 @@ func StartNode(command *exec.Cmd, nodeCount int) error {
 		// A later value in the environment wins.
 		command.Env = append([]string{"GOMAXPROCS=" + oversubscribedThreadCount}, os.Environ()...)
 		// The child inherits this thread's slack. A failure costs only speed.
-		_ = unix.Prctl(unix.PR_SET_TIMERSLACK, uintptr(oversubscribedTimerSlack), 0, 0, 0)
+		_ = unix.Prctl(unix.PR_SET_TIMERSLACK, uintptr(timerSlackPerNode)*uintptr(nodeCount/runtime.NumCPU()), 0, 0, 0)
 		defer unix.Prctl(unix.PR_SET_TIMERSLACK, 0, 0, 0, 0) //nolint:errcheck // 0 restores the default.
 	}
 	return command.Start()

@@ -19,6 +19,8 @@ const maxSurveyRequestCount = 40
 func (f *successorFetcher) confirmEpoch(ctx context.Context) bool {
 	node := f.node
 	if previous := node.service.previous.Load(); previous == nil || !previous.successors.isConfirmed {
+		// The transport's dials count as answers.
+		node.network.WaitUntilSettled(ctx)
 		f.survey.collectQuorum(ctx, f.askRosterAddress)
 		f.hasFewAnswers.Store(int(f.survey.answerCount.Load()) <= node.roster.GetFaultBound())
 		if node.service.getAdopted().Roster.Epoch != node.getAdoptedEpoch() {
@@ -41,7 +43,11 @@ func (f *successorFetcher) completeSurvey(ctx context.Context) {
 }
 
 func (f *successorFetcher) askRosterAddress(ctx context.Context, peer int) (hasAnswered bool) {
-	_, isComplete := f.fetchEpochs(ctx, f.node.settings.PeerAddresses[peer])
+	address := f.node.settings.PeerAddresses[peer]
+	if isCurrent, err := f.node.network.ProbeEpoch(ctx, address); isCurrent || err != nil {
+		return isCurrent
+	}
+	_, isComplete := f.fetchEpochs(ctx, address)
 	return isComplete
 }
 

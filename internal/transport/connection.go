@@ -6,6 +6,7 @@ import (
 	"io"
 	"log/slog"
 	"sync"
+	"time"
 )
 
 var errClosedByPeer = errors.New("the peer closed the connection")
@@ -31,11 +32,11 @@ type connection struct {
 // newConnection returns a connection that queues messages, and writes them once run is called.
 func newConnection(ctx context.Context, peer *peer, session session) *connection {
 	c := &connection{session: session, peer: peer}
-	c.socket.isBuffered, c.socket.paceExcess = true, c.paceExcessBytes
+	c.socket.paceExcess = c.paceExcessBytes
 	c.lifetime, c.abort = context.WithCancelCause(ctx)
 	c.queue = sendQueue{
 		allowance: peer.network.limits.peerAllowance, totalBytes: &peer.network.queuedBytes,
-		startWriter: func() { go c.runWriter() }, hasWriter: true,
+		startWriter: func() { go c.runWriter() }, hasWriter: true, isFlushDue: true,
 	}
 	// Closing the TLS stream could block on its closure alert. Frames make truncation harmless.
 	context.AfterFunc(c.lifetime, func() {
@@ -55,8 +56,12 @@ func (c *connection) runReader(isSelector bool) error {
 		}
 	}
 	c.updateHeartbeat(func(beat *heartbeat) { beat.serviceState = c.peer.network.getServiceState() })
-	c.queue.startWriter()
+	// The end of the handshake shares a packet with the first messages, unless HandleReachability blocks.
+	startWriter := sync.OnceFunc(func() { c.startWriting(true) })
+	timer := time.AfterFunc(c.peer.network.limits.dialSlotTime, startWriter)
 	c.peer.reportNewConnection()
+	timer.Stop()
+	startWriter()
 	err := readFrames(c, c.peer.network.limits.maxMessageSize, c)
 	if errors.Is(err, errMalformedFrame) {
 		c.peer.counters.invalidMessages.Add(1)

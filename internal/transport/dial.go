@@ -7,12 +7,14 @@ import (
 	"slices"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/hillcrest-clearing/quorate/internal/wait"
 )
 
 // startDialing starts the dialer goroutine, unless it is running or has nothing to do.
 func (p *peer) startDialing(ctx context.Context) {
-	if len(p.listAddresses()) == 0 {
+	if len(p.getConnections()) > 0 || len(p.listAddresses()) == 0 {
 		return
 	}
 	p.mutex.Lock()
@@ -25,9 +27,13 @@ func (p *peer) startDialing(ctx context.Context) {
 
 func (p *peer) dialUntilConnected(ctx context.Context) {
 	for !p.stopDialingIfConnected() && wait.ForDuration(ctx, p.advanceDialDelay()) {
-		for _, target := range p.updateCandidates() {
-			p.startDial(ctx, target)
-		}
+		p.dialCandidates(ctx)
+	}
+}
+
+func (p *peer) dialCandidates(ctx context.Context) {
+	for _, target := range p.updateCandidates() {
+		p.startDial(ctx, target)
 	}
 }
 
@@ -54,8 +60,7 @@ func (p *peer) startDial(ctx context.Context, target *candidate) {
 
 func (p *peer) dialCandidate(ctx context.Context, target *candidate) {
 	network := p.network
-	dialer := net.Dialer{Timeout: network.limits.connectTimeout, KeepAlive: -1}
-	tcpConnection, err := dialer.DialContext(ctx, "tcp", target.address)
+	tcpConnection, err := network.dialAddress(ctx, target.address)
 	if err != nil {
 		if !p.tryRecordCandidateError(target, err) {
 			p.recordDialError(err)
@@ -68,31 +73,57 @@ func (p *peer) dialCandidate(ctx context.Context, target *candidate) {
 	network.establishConnection(ctx, tcpConnection, p.index, target)
 }
 
+func (n *Network) dialAddress(ctx context.Context, address string) (net.Conn, error) {
+	return (&net.Dialer{Timeout: n.limits.connectTimeout, KeepAlive: -1}).DialContext(ctx, "tcp", address)
+}
+
 // startDialers dials the next n/2 members, modulo n, and the others once those connections have settled.
 // So a pair that starts together runs one handshake, however busy its hosts are.
 func (n *Network) startDialers(ctx context.Context) {
-	memberCount := len(n.peers)
-	for distance := 1; distance < memberCount; distance++ {
-		if distance == memberCount/2+1 {
-			n.waitUntilSettled(ctx)
+	var firstDials errgroup.Group
+	firstDials.SetLimit(n.limits.dialSlotCount)
+	startDialer := func(distance int) {
+		peer := n.peers[(n.config.Self+distance)%len(n.peers)]
+		if len(peer.getConnections()) > 0 {
+			return
 		}
-		n.peers[(n.config.Self+distance)%memberCount].startDialing(ctx)
+		firstDials.Go(func() error {
+			peer.advanceDialDelay()
+			peer.dialCandidates(ctx)
+			peer.startDialing(ctx)
+			return nil
+		})
 	}
+	for distance := 1; distance <= len(n.peers)/2; distance++ {
+		startDialer(distance)
+	}
+	n.waitForConnections(ctx)
+	close(n.settledSignal)
+	for distance := len(n.peers)/2 + 1; distance < len(n.peers); distance++ {
+		startDialer(distance)
+	}
+	_ = firstDials.Wait() // No function returns an error.
 }
 
-// waitUntilSettled returns once no further peer has connected for settleTime.
-func (n *Network) waitUntilSettled(ctx context.Context) {
-	for previousCount := 0; n.limits.settleTime > 0 && wait.ForDuration(ctx, n.limits.settleTime); {
+// waitForConnections returns once all peers have connected, or no further one has for settleTime.
+func (n *Network) waitForConnections(ctx context.Context) {
+	const pollCount = 16
+	for previousCount, quietCount := 0, 0; n.limits.settleTime > 0 && wait.ForDuration(ctx, n.limits.settleTime/pollCount); {
 		count := 0
 		for _, peer := range n.peers {
 			count += int(min(1, peer.counters.connectionCount.Load()))
 		}
-		if count == previousCount {
+		if quietCount++; count > previousCount {
+			previousCount, quietCount = count, 0
+		}
+		if count == len(n.peers)-1 || quietCount == pollCount {
 			return
 		}
-		previousCount = count
 	}
 }
+
+// WaitUntilSettled returns once the first handshakes of a large group have ended, or ctx has. Config.IsIdle must be false.
+func (n *Network) WaitUntilSettled(ctx context.Context) { wait.ForValue(ctx, n.settledSignal) }
 
 func (p *peer) stopDialingIfConnected() bool {
 	p.mutex.Lock()

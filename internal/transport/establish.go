@@ -26,7 +26,7 @@ func (n *Network) establishConnection(ctx context.Context, tcpConnection net.Con
 	stopTimeout := context.AfterFunc(handshakeContext, func() { tcpConnection.Close() })
 	defer stopTimeout()
 
-	session, err := n.authenticator.runHandshake(&socket{Conn: rawio.WrapConnection(tcpConnection)}, dialedMember)
+	session, err := n.authenticator.runHandshake(&socket{Conn: rawio.WrapConnection(tcpConnection), isBuffered: true}, dialedMember)
 	if session.hasProvedKey {
 		source := authenticatedHost
 		n.config.Addresses.HandleRecord(session.member, session.addressRecord)
@@ -37,6 +37,8 @@ func (n *Network) establishConnection(ctx context.Context, tcpConnection net.Con
 		n.config.MemberHosts.recordHost(n.config.Roster.Members[session.member].Name, source, tcpConnection.RemoteAddr())
 	}
 	switch {
+	case target == nil && n.tryServeEpochProbe(tcpConnection, err):
+		err = errRedundantConnection
 	case errors.Is(err, errSuccessorRequest):
 		n.serveSuccessor(session)
 		err = errRedundantConnection
@@ -51,6 +53,7 @@ func (n *Network) establishConnection(ctx context.Context, tcpConnection net.Con
 	if err == nil {
 		return
 	}
+	_ = session.socket.flushRecords() // They only tell the peer why the connection ends.
 	tcpConnection.Close()
 	if ctx.Err() != nil || errors.Is(err, errRedundantConnection) {
 		return

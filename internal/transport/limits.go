@@ -69,7 +69,7 @@ type limits struct {
 	// At most dialSlotCount dials are in progress that are younger than dialSlotTime.
 	dialSlotCount int
 	dialSlotTime  time.Duration
-	// See waitUntilSettled.
+	// See waitForConnections.
 	settleTime                       time.Duration
 	connectTimeout, handshakeTimeout time.Duration
 	// maxHandshakeCount bounds the concurrent inbound handshakes. It exceeds the member count.

@@ -86,6 +86,8 @@ type Network struct {
 	logLimiter, directWriteLimiter ratelimit.Limiter
 	directWriteBurst               time.Duration
 	dialSlots                      *semaphore.Weighted
+	// settledSignal is closed when WaitUntilSettled returns.
+	settledSignal chan struct{}
 	// serviceState holds a ServiceState.
 	serviceState atomic.Uint32
 	// suspicionTickCount is the number of ticks for which idle connections are probed early, because a peer has
@@ -130,7 +132,7 @@ func listenWithLimits(config Config, limits limits) (*Network, error) {
 	network := &Network{
 		config: config, limits: limits, listener: listener, authenticator: authenticator,
 		receiveBudget: newReceiveBudget(limits), directWriteBurst: computeDirectWriteBurst(),
-		dialSlots: semaphore.NewWeighted(int64(limits.dialSlotCount)),
+		dialSlots: semaphore.NewWeighted(int64(limits.dialSlotCount)), settledSignal: make(chan struct{}),
 	}
 	for index := range config.Roster.Members {
 		network.peers = append(network.peers, newPeer(network, index))

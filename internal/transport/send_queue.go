@@ -20,6 +20,8 @@ type sendQueue struct {
 	// heartbeat is the latest value. It is sent ahead of messages if isHeartbeatDue.
 	heartbeat      heartbeat
 	isHeartbeatDue bool
+	// isFlushDue makes the first batch exist even without a frame, so that the writer flushes the end of the handshake.
+	isFlushDue bool
 	// hasWriter is true whenever there is something to write.
 	hasWriter bool
 	// wasActive is true if a message was queued since the latest tick.
@@ -106,12 +108,12 @@ func (q *sendQueue) takeBatch(batch *writeBatch) bool {
 	if cap(reusable) > maxRetainedQueueLength {
 		reusable = nil
 	}
-	if len(q.messages) == 0 && !q.isHeartbeatDue {
+	if len(q.messages) == 0 && !q.isHeartbeatDue && !q.isFlushDue {
 		q.messages, q.hasWriter, *batch = reusable, false, writeBatch{}
 		return false
 	}
 	*batch = writeBatch{messages: q.messages, heartbeat: q.heartbeat, isHeartbeatDue: q.isHeartbeatDue, queuedBytes: q.queuedBytes}
-	q.messages, q.isHeartbeatDue = reusable, false
+	q.messages, q.isHeartbeatDue, q.isFlushDue = reusable, false, false
 	return true
 }
 

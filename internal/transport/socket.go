@@ -40,7 +40,7 @@ func (a *activity) takeActivity() bool {
 }
 
 // socket is the TCP connection below TLS. It bounds the handshake's input, tracks blocked reads
-// and writes, and buffers the TLS records of an established connection, so that TLS never blocks on a write.
+// and writes, and buffers TLS records, so that TLS never blocks on a write. Those of a handshake leave together, before the next read.
 type socket struct {
 	net.Conn
 	reads, writes activity
@@ -51,7 +51,7 @@ type socket struct {
 	excessBytes int
 	// paceExcess is nil until the socket belongs to a connection.
 	paceExcess func(byteCount int) error
-	// isBuffered is set before a second goroutine uses the socket.
+	// isBuffered does not change once a second goroutine uses the socket.
 	isBuffered bool
 
 	// recordMutex guards records. TLS also writes from the reading goroutine: alerts and key updates.
@@ -85,6 +85,9 @@ func (s *socket) Read(buffer []byte) (int, error) {
 func (s *socket) readHandshake(buffer []byte) (int, error) {
 	if s.handshakeBytes == maxHandshakeBytes {
 		return 0, fmt.Errorf("handshake exceeds %d bytes", maxHandshakeBytes)
+	}
+	if err := s.flushRecords(); err != nil {
+		return 0, err
 	}
 	byteCount, err := s.Conn.Read(buffer[:min(len(buffer), maxHandshakeBytes-s.handshakeBytes)])
 	s.handshakeBytes += byteCount

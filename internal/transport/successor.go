@@ -8,7 +8,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"net"
 	"slices"
 
 	"github.com/hillcrest-clearing/quorate/evidence"
@@ -59,6 +58,7 @@ func (n *Network) serveSuccessor(session session) {
 	if n.config.ServeSuccessor != nil {
 		successor = n.config.ServeSuccessor(getPeerKey(session.stream), binary.BigEndian.Uint64(request[:]))
 	}
+	session.socket.isBuffered = false
 	_, _ = session.stream.Write(codec.AppendBytes32(nil, successor)) // The client reports a failure.
 }
 
@@ -67,7 +67,7 @@ func (n *Network) serveSuccessor(session session) {
 func (n *Network) FetchSuccessor(ctx context.Context, address string, epoch uint64) ([]byte, evidence.PublicKey, error) {
 	ctx, cancel := context.WithTimeout(ctx, n.limits.handshakeTimeout)
 	defer cancel()
-	connection, err := (&net.Dialer{Timeout: n.limits.connectTimeout, KeepAlive: -1}).DialContext(ctx, "tcp", address)
+	connection, err := n.dialAddress(ctx, address)
 	if err != nil {
 		return nil, evidence.PublicKey{}, err
 	}
