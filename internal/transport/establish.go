@@ -62,7 +62,10 @@ func (n *Network) establishConnection(ctx context.Context, tcpConnection net.Con
 		err = fmt.Errorf("handshake did not complete within %s", n.limits.handshakeTimeout)
 	}
 	if session.member == unknownMember {
-		n.logLimited(slog.LevelWarn, "refused a peer connection", "remote_address", tcpConnection.RemoteAddr().String(), "error", err)
+		// A canceled dial sends nothing.
+		if session.socket.handshakeBytes > 0 {
+			n.logLimited(slog.LevelWarn, "refused a peer connection", "remote_address", tcpConnection.RemoteAddr().String(), "error", err)
+		}
 		return
 	}
 	if peer := n.peers[session.member]; session.hasProvedKey || !peer.tryRecordCandidateError(target, err) {
