@@ -39,12 +39,17 @@ func TestLatencyOnSeparateMachines(t *testing.T) {
 		g.senders = slices.DeleteFunc(g.senders, func(h *host) bool { return !g.adversary.isHonestSender(h.member) })
 	}
 	rand.New(rand.NewPCG(*firstSeed, 1)).Shuffle(len(g.senders), func(i, j int) { g.senders[i], g.senders[j] = g.senders[j], g.senders[i] })
+	if *largeMemberCount > 0 {
+		// The checker skips faulty members. Its work would take most of the run.
+		g.adversary.faultyMembers = computeComplement(indexSet{})
+	}
 	g.startGroup()
-	g.runFor(time.Second)
+	g.runUntil(time.Minute, func() bool { return !slices.ContainsFunc(g.senders, func(h *host) bool { return !h.isCurrent() }) })
+	g.runFor(3 * time.Second)
 	g.network.costs = computeMachineCosts(time.Duration(*slowdownFactor))
 	recorder := g.startLatencyRecorder()
 	g.generateZipfLoad()
-	g.runFor(2 * warmUpTime)
+	g.runFor(warmUpTime)
 	recorder.measureFor(*loadDuration)
 	if t.Log(recorder); recorder.getPercentile(99) > maxP99 {
 		t.Errorf("p99 is %s, expected at most %s", recorder.getPercentile(99), maxP99)
@@ -95,10 +100,9 @@ func (r *latencyRecorder) measureFor(duration time.Duration) {
 	slices.Sort(r.latencies)
 	after, relay := r.senders[0].getCounters(), r.hosts[r.senders[0].process.engine.GetRelays().Current].processor
 	blockCount, seconds := max(1, int(after.Votes-before.Votes)), duration.Seconds()
-	r.summary = fmt.Sprintf(
-		"%d bulletins, %d blocks, %d changes of relay; the relay: %.2f cores, %d packets a block, %.0f MB/s; the busiest sender: %.2f cores",
-		deliveredCount, blockCount, after.TermChanges-before.TermChanges, relay.busyTime.Seconds()/seconds, relay.receivedPacketCount/blockCount,
-		float64(relay.sentByteCount)/1e6/seconds, r.senders[0].processor.busyTime.Seconds()/seconds)
+	r.summary = fmt.Sprintf("%d bulletins, %d blocks, %d changes of relay; the relay: %.2f cores, %d packets a block, %.0f MB/s",
+		deliveredCount, blockCount, after.TermChanges-before.TermChanges,
+		relay.busyTime.Seconds()/seconds, relay.receivedPacketCount/blockCount, float64(relay.sentByteCount)/1e6/seconds)
 }
 
 func (r *latencyRecorder) getPercentile(percent int) time.Duration {

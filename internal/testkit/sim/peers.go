@@ -216,8 +216,8 @@ func (l *peerLayer) decodeData(peer int, data []byte) *decodedData {
 	if decoded.message, decoded.err = wire.Decode(l.roster, peer, data); decoded.err == nil {
 		decoded.signatureCount = l.verifier.Prepare(decoded.message).GetSignatureCount()
 	}
-	if recent := l.network.recentBlocks; wire.Kind(data[0]) == wire.KindBlock {
-		l.network.recentBlocks = append(recent[max(0, len(recent)+1-sharedBlockCount):], decoded)
+	if recent := &l.network.recentBlocks; wire.Kind(data[0]) == wire.KindBlock {
+		*recent = append((*recent)[max(0, len(*recent)+1-sharedBlockCount):], decoded)
 	}
 	return decoded
 }
