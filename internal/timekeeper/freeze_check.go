@@ -33,16 +33,16 @@ const (
 	checkTimeout = 5 * time.Second
 )
 
-var errUnconfirmed = fmt.Errorf("%w: fewer than f+1 peers confirm this node's time, so its machine may have been frozen; "+
+var errUnconfirmed = fmt.Errorf("%w: too few peers confirm this node's time, so its machine may have been frozen; "+
 	"check the peers and the network", clock.ErrUnavailable)
 
 // freezeCheck gets bounds on the true time from outside this machine, since a freeze stops every clock in it.
 //
 // Invariant: the calls that share a check arrive before its nonce is drawn, so every honest reply contains
-// the true time of an instant during them. So does the hull of any f+1 replies, whatever the counter does.
+// the true time of an instant during them. So does the hull of more replies than the sample's faultBound, whatever the counter does.
 type freezeCheck struct {
 	nonce uint64
-	// replies has each member's first reply. freezeChecker.mutex guards it.
+	// replies has the first reply of each sampled member. freezeChecker.mutex guards it.
 	replies map[int]evidence.Interval
 	// awaitsSource is true until this member's source has replied, if the check needs that. The same mutex guards it.
 	awaitsSource bool
@@ -60,11 +60,13 @@ type freezeChecker struct {
 	running, queued *freezeCheck
 	// sourceDemand asks pollSource for a query between the polls.
 	sourceDemand chan struct{}
+	// sample has the peers of the running check, which alone changes it.
+	sample *peerSample
 
 	// Only the running check uses the fields below.
 	queryBudget ratelimit.Bucket
-	// peerOffset is the index of the last peer that was queried, minus this member's.
-	peerOffset int
+	// wave is the last one.
+	wave queryWave
 }
 
 // ConfirmTime is GetTime with a result that is correct even if this machine has been frozen,
@@ -116,6 +118,12 @@ func (k *Keeper) runFreezeCheck(check, previous *freezeCheck) {
 	// With f = 0 the source is correct, and can be outside a freeze of the whole group. If it limits the rate, peers suffice.
 	awaitsSource := k.config.Roster.GetFaultBound() == 0 && (k.config.Roster.GetMemberCount() == 1 || k.allowsOnDemandQuery())
 	checker.mutex.Lock()
+	silentCount := 0
+	if previous != nil {
+		silentCount = max(0, checker.wave.sentCount-len(previous.replies))
+	}
+	checker.wave = queryWave{spareCount: k.computeSpareCount(silentCount)}
+	checker.sample.removeAllPeers()
 	checker.running, checker.queued, check.nonce, check.awaitsSource = check, nil, systemRandom{}.Uint64(), awaitsSource
 	checker.mutex.Unlock()
 	if awaitsSource {
@@ -138,7 +146,7 @@ func (k *Keeper) awaitConfirmation(check *freezeCheck) (Answer, error) {
 	if k.config.Roster.GetMemberCount() == 1 {
 		deadline += k.config.PollInterval
 	}
-	var wave queryWave
+	wave := &k.checker.wave
 	for now, queryAt := startedAt, startedAt; now < deadline; now = k.config.Counter.Read() {
 		bounds := k.computeConfirmedBounds(check)
 		answer, err := k.GetTime()
@@ -154,13 +162,16 @@ func (k *Keeper) awaitConfirmation(check *freezeCheck) (Answer, error) {
 			return answer, nil
 		}
 		if now >= queryAt {
-			if !k.sendTimeQueries(check, &wave, now) {
+			if wave.hasEnded {
+				// A message can be lost, and a peer without trusted time does not reply.
+				*wave = queryWave{spareCount: k.computeSpareCount(wave.spareCount)}
+			}
+			if k.sendTimeQueries(check, wave, now); !wave.hasEnded {
 				continue
-			} else if wave.sentCount <= k.config.Roster.GetFaultBound() && k.config.Roster.GetMemberCount() > 1 {
+			} else if wave.sentCount <= k.checker.sample.faultBound && k.config.Roster.GetMemberCount() > 1 {
 				break
 			}
-			// A message can be lost, and a peer without trusted time does not reply.
-			wave, queryAt = queryWave{}, now+max(k.config.MaxRoundAge/16, k.checker.queryBudget.GetDelay(now, queryBurst))
+			queryAt = now + max(k.config.MaxRoundAge/16, k.checker.queryBudget.GetDelay(now, queryBurst))
 		}
 		select {
 		case <-check.hasReplies:
@@ -170,35 +181,61 @@ func (k *Keeper) awaitConfirmation(check *freezeCheck) (Answer, error) {
 	return Answer{}, errUnconfirmed
 }
 
-// queryWave counts the progress of one attempt to query 2f+1 connected peers, of which f+1 are honest.
-type queryWave struct{ visitedCount, sentCount int }
+// queryWave is one attempt to query spareCount more connected peers than their sample can have faulty ones.
+type queryWave struct {
+	spareCount, visitedCount, sentCount int
+	hasEnded                            bool
+}
 
-// sendTimeQueries continues wave with the next peers, and reports whether it has ended. It returns false as soon as new
-// replies may confirm the time. Where a round trip is shorter than f writes, that saves most of the last f queries.
-func (k *Keeper) sendTimeQueries(check *freezeCheck, wave *queryWave, now time.Duration) (hasEnded bool) {
-	checker, memberCount := &k.checker, k.config.Roster.GetMemberCount()
+// computeSpareCount returns the spareCount of a wave after one in which silentCount peers did not reply.
+// With f+1 a wave needs no reply of a faulty peer, and has 2f+1 queries.
+func (k *Keeper) computeSpareCount(silentCount int) int {
+	const minSpareCount = 8
+	faultBound := k.config.Roster.GetFaultBound()
+	if maySampleHave(faultBound, faultBound) {
+		return faultBound + 1
+	}
+	return min(minSpareCount+2*silentCount, faultBound+1)
+}
+
+// getQueryCost makes more calls share a check on slow links or a busy host. The latter adds at most a second to a check of all peers.
+func (k *Keeper) getQueryCost() time.Duration {
+	const idleProcessorDelay = 10 * time.Millisecond
+	processorCost := min((time.Duration(k.processorDelay.Load())-idleProcessorDelay)/4, time.Second/time.Duration(len(k.config.Roster.Members)))
+	return max(queryCost, queryByteCost*time.Duration(k.byteTime.Load()), processorCost)
+}
+
+// SetProcessorDelay records how long this node has recently waited for a processor. It takes no lock.
+func (k *Keeper) SetProcessorDelay(delay time.Duration) { k.processorDelay.Store(int64(delay)) }
+
+// sendTimeQueries continues wave with the next peers. It returns before the end as soon as new replies may
+// confirm the time. Where a round trip is shorter than the writes, that saves most of the spare queries.
+func (k *Keeper) sendTimeQueries(check *freezeCheck, wave *queryWave, now time.Duration) {
+	checker, sample := &k.checker, k.checker.sample
 	query := binary.BigEndian.AppendUint64([]byte{kindTimeQuery}, check.nonce)
-	for wave.visitedCount < memberCount && wave.sentCount <= 2*k.config.Roster.GetFaultBound() {
-		wave.visitedCount, checker.peerOffset = wave.visitedCount+1, (checker.peerOffset+1)%memberCount
-		if checker.peerOffset != 0 && k.config.SendSerially((k.config.Self+checker.peerOffset)%memberCount, query) {
+	for wave.visitedCount < len(sample.peers) && (wave.visitedCount < sample.size || wave.sentCount < sample.faultBound+wave.spareCount) {
+		checker.mutex.Lock()
+		peer := sample.getPeer(wave.visitedCount)
+		checker.mutex.Unlock()
+		if wave.visitedCount++; k.config.SendSerially(peer, query) {
 			wave.sentCount++
-			checker.queryBudget.Charge(now, max(queryCost, queryByteCost*time.Duration(k.byteTime.Load())))
+			checker.queryBudget.Charge(now, k.getQueryCost())
 		}
 		select {
 		case <-check.hasReplies:
-			return false
+			return
 		default:
 		}
 	}
-	return true
+	wave.hasEnded = true
 }
 
 // computeConfirmedBounds returns the (f+1)-th greatest Earliest and the (f+1)-th smallest Latest of the replies
-// to check, or all times if there are fewer. Replies are of different instants, so the result can be inverted.
+// to check, for the sample's f, or all times if there are fewer. Replies are of different instants, so the result can be inverted.
 func (k *Keeper) computeConfirmedBounds(check *freezeCheck) evidence.Interval {
 	k.checker.mutex.Lock()
 	defer k.checker.mutex.Unlock()
-	faultBound := k.config.Roster.GetFaultBound()
+	faultBound := k.checker.sample.faultBound
 	if len(check.replies) <= faultBound || check.awaitsSource {
 		return evidence.Interval{Latest: evidence.MaxReadingTime}
 	}
@@ -244,10 +281,10 @@ func (k *Keeper) recordTimeReply(member int, nonce uint64, interval evidence.Int
 	}
 	isSource := member == k.config.Self
 	// A source can be much wider than trusted time, so it gives the bounds only where no peer does.
-	if _, hasReplied := check.replies[member]; !hasReplied && (!isSource || k.config.Roster.GetMemberCount() == 1) {
+	if _, hasReplied := check.replies[member]; !hasReplied && (k.checker.sample.isSampled[member] || k.config.Roster.GetMemberCount() == 1) {
 		check.replies[member] = interval
 	}
-	if check.awaitsSource = check.awaitsSource && !isSource; len(check.replies) > k.config.Roster.GetFaultBound() {
+	if check.awaitsSource = check.awaitsSource && !isSource; len(check.replies) > k.checker.sample.faultBound {
 		wait.SendSignal(check.hasReplies)
 	}
 }

@@ -64,8 +64,8 @@ type Keeper struct {
 	snapshot        atomic.Pointer[snapshot]
 	quorumRoundTrip atomic.Int64
 	busyUntil       atomic.Int64
-	// byteTime is that of SetByteTime.
-	byteTime atomic.Int64
+	// byteTime and processorDelay are those of SetByteTime and SetProcessorDelay.
+	byteTime, processorDelay atomic.Int64
 
 	mutex sync.Mutex
 	node  *clock.Node
@@ -113,6 +113,7 @@ func New(config Config) *Keeper {
 		PollInterval: config.PollInterval, MaxRoundAge: config.MaxRoundAge, Drift: clock.NewDrift(config.MaxDriftPPM),
 	}, keeper.timerDeadline)
 	keeper.checker.sourceDemand = make(chan struct{}, 1)
+	keeper.checker.sample = newPeerSample(config.Roster.GetMemberCount(), config.Self, config.Roster.GetFaultBound())
 	keeper.peerTimes.aheadAt = make([]time.Duration, config.Roster.GetMemberCount())
 	keeper.stateFile.isOutdated = make(chan struct{}, 1)
 	if err := keeper.loadState(); err != nil {
