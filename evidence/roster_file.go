@@ -21,7 +21,7 @@ type RosterFile struct {
 	Roster *Roster
 	// Addresses are the peer addresses, as HOST:PORT. They are not signed, and are empty in evidence.
 	Addresses []string
-	// Signatures are the identity keys' signatures of Roster.AppendPrefix(nil, TagRoster).
+	// Signatures are the identity keys' signatures of BuildMessage.
 	// An element is nil until that member has signed, and stays nil unless NeedsSignature.
 	Signatures []*Signature
 
@@ -89,10 +89,21 @@ func ValidateAddress(address string) error {
 // Sign adds the signature and the approval of the member whose identity key is identityKey, whichever apply. It
 // returns that member's index in Roster, or -1 if only Predecessor has the key.
 func (f *RosterFile) Sign(identityKey PrivateKey) (int, error) {
+	return f.AddSignature(identityKey.GetPublicKey(), identityKey.Sign(f.BuildMessage()))
+}
+
+// BuildMessage returns the bytes that the identity keys sign.
+func (f *RosterFile) BuildMessage() []byte { return f.Roster.AppendPrefix(nil, TagRoster) }
+
+// AddSignature is Sign for a signature of BuildMessage that was made elsewhere. It adds no invalid one.
+func (f *RosterFile) AddSignature(publicKey PublicKey, signature Signature) (int, error) {
 	if f.Roster.IsSelfSuccessor {
 		return 0, fmt.Errorf("epoch %d is a self-successor, which no identity key signs", f.Roster.Epoch)
 	}
-	publicKey, signature := identityKey.GetPublicKey(), identityKey.Sign(f.Roster.AppendPrefix(nil, TagRoster))
+	if !f.isValidSignature(Member{IdentityKey: publicKey}, &signature) {
+		return 0, fmt.Errorf("%w for roster %s and identity_key %x, expected pure Ed25519 of this roster's message",
+			ErrInvalidSignature, f.Roster.digest, publicKey[:])
+	}
 	hasKey := func(member Member) bool { return member.IdentityKey == publicKey }
 	index, approver := slices.IndexFunc(f.Roster.Members, hasKey), -1
 	if index >= 0 && f.NeedsSignature(index) {
@@ -131,12 +142,12 @@ func (f *RosterFile) HasValidApproval(index int) bool {
 
 func (f *RosterFile) isValidSignature(signer Member, signature *Signature) bool {
 	return signature != nil &&
-		ed25519.VerifyWithOptions(signer.IdentityKey[:], f.Roster.AppendPrefix(nil, TagRoster), signature[:], acceptanceRule)
+		ed25519.VerifyWithOptions(signer.IdentityKey[:], f.BuildMessage(), signature[:], acceptanceRule)
 }
 
 // hasAllSignatures reports whether HasValidSignature holds for every member, with one batch check.
 func (f *RosterFile) hasAllSignatures() bool {
-	batch, message := ed25519.NewBatchVerifier().ForceNoPublicKeyExpansion(), f.Roster.AppendPrefix(nil, TagRoster)
+	batch, message := ed25519.NewBatchVerifier().ForceNoPublicKeyExpansion(), f.BuildMessage()
 	for index, signature := range f.Signatures {
 		if signature == nil {
 			return false

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"io/fs"
 	"path/filepath"
 
 	"github.com/spf13/cobra"
@@ -13,17 +14,23 @@ import (
 	"github.com/hillcrest-clearing/quorate/internal/keyfile"
 )
 
-// readIdentity reads the member file and the identity key in a directory of "quorate keygen".
-func readIdentity(directory string) (ceremony.Member, evidence.PrivateKey, error) {
+func readOwnMember(directory string) (ceremony.Member, error) {
 	member, err := ceremony.ReadMember(filepath.Join(directory, ceremony.MemberFileName))
 	if err != nil {
-		return member, nil, newUsageError(err)
+		return member, newUsageError(err)
 	}
+	return member, nil
+}
+
+// readIdentityKey reads that of member in a directory of "quorate keygen".
+func readIdentityKey(directory string, member ceremony.Member) (evidence.PrivateKey, error) {
 	identityKey, err := keyfile.ReadKey(filepath.Join(directory, keyfile.IdentityKeyName))
-	if err != nil {
-		return member, nil, newUsageError(err)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, newUsageError(fmt.Errorf("%w (for a key in an HSM, set --print-message and --signature in turn)", err))
+	} else if err != nil {
+		return nil, newUsageError(err)
 	}
-	return member, identityKey, nil
+	return identityKey, member.CheckIdentityKey(identityKey)
 }
 
 func newRosterNewKeyCommand() *cobra.Command {
@@ -36,9 +43,13 @@ If the identity key is lost or stolen too, run "quorate keygen" with the same --
 		Example: "  quorate roster new-key --from keys --dir keys-2",
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
-			member, identityKey, err := readIdentity(source)
+			member, err := readOwnMember(source)
 			if err != nil {
 				return err
+			}
+			identityKey, err := readIdentityKey(source, member)
+			if err != nil && !errors.Is(err, fs.ErrNotExist) {
+				return newUsageError(err)
 			}
 			member.Address, member.KeepsAddress = cmp.Or(address, member.Address), address == ""
 			keys, err := ceremony.RenewNodeKey(member, identityKey)
@@ -51,6 +62,9 @@ If the identity key is lost or stolen too, run "quorate keygen" with the same --
 			fmt.Fprintf(command.OutOrStdout(), `Wrote the keys of %s to %s, with a new node.key.
 Send member.json to the firm that runs "quorate roster next --replace", and sign the result with --dir %[2]s.
 `, member.Name, directory)
+			if identityKey == nil {
+				fmt.Fprintf(command.OutOrStdout(), "%s has no identity.key, so sign with --print-message and --signature.\n", source)
+			}
 			return nil
 		},
 	}

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"errors"
 	"fmt"
 	"io"
 
@@ -8,12 +9,13 @@ import (
 
 	"github.com/hillcrest-clearing/quorate/evidence"
 	"github.com/hillcrest-clearing/quorate/internal/ceremony"
+	"github.com/hillcrest-clearing/quorate/internal/keyfile"
 	"github.com/hillcrest-clearing/quorate/internal/textfile"
 )
 
 func newRosterSignCommand() *cobra.Command {
-	var directory string
-	var isLeaving bool
+	var directory, signaturePath string
+	var isLeaving, printsMessage bool
 	command := &cobra.Command{
 		Use:   "sign FILE --dir DIR",
 		Short: "Add this firm's signature to a roster",
@@ -22,18 +24,31 @@ func newRosterSignCommand() *cobra.Command {
 First review the members and limits with "quorate roster status", and compare the digest with
 each other firm over a channel that you trust. That shows that their keys are really theirs.
 For a successor, this firm's signature is also its approval of the change.`,
-		Example: "  quorate roster sign roster.json --dir keys",
-		Args:    cobra.ExactArgs(1),
+		Example: `  quorate roster sign roster.json --dir keys
+
+  quorate roster sign roster.json --dir keys --print-message > message    # for an identity key in an HSM
+  openssl pkeyutl -sign -rawin -inkey KEY -in message -out signature
+  quorate roster sign roster.json --dir keys --signature signature`,
+		Args: cobra.ExactArgs(1),
 		RunE: readRosterBefore(func(command *cobra.Command, arguments []string, file *evidence.RosterFile) error {
-			member, identityKey, err := readIdentity(directory)
+			member, err := readOwnMember(directory)
 			if err != nil {
 				return err
 			}
-			sign := ceremony.SignRoster
+			check := ceremony.CheckOwnEntry
 			if isLeaving {
-				sign = ceremony.ApproveOwnRemoval
+				check = ceremony.CheckOwnRemoval
 			}
-			if err := sign(file, member, identityKey); err != nil {
+			if err := check(file, member); err != nil {
+				return err
+			} else if printsMessage {
+				return printRosterMessage(command, file)
+			}
+			signature, err := obtainSignature(file, member, directory, signaturePath)
+			if err == nil {
+				_, err = file.AddSignature(member.IdentityKey, signature)
+			}
+			if err != nil {
 				return err
 			}
 			printRosterChanges(command.OutOrStdout(), file)
@@ -42,8 +57,37 @@ For a successor, this firm's signature is also its approval of the change.`,
 	}
 	command.Flags().StringVar(&directory, "dir", "", "`directory` that \"quorate keygen\" wrote")
 	command.Flags().BoolVar(&isLeaving, "leave", false, "approve a successor that removes this firm")
+	command.Flags().BoolVar(&printsMessage, "print-message", false, "write the bytes to sign to standard output, and leave FILE as it is")
+	command.Flags().StringVar(&signaturePath, "signature", "", "`file` with the Ed25519 signature of those bytes: raw, in hex or in base64")
+	command.MarkFlagsMutuallyExclusive("print-message", "signature")
 	requireFlags(command, "dir")
 	return command
+}
+
+func printRosterMessage(command *cobra.Command, file *evidence.RosterFile) error {
+	if isTerminal(command.OutOrStdout()) {
+		return newUsageError(errors.New("standard output is a terminal, expected a file or a pipe for the binary message"))
+	}
+	printRosterChanges(command.ErrOrStderr(), file)
+	fmt.Fprintf(command.ErrOrStderr(), "The message is that of roster %s.\n", file.Roster.GetDigest())
+	_, err := command.OutOrStdout().Write(file.BuildMessage())
+	return err
+}
+
+// obtainSignature reads the one at signaturePath or, if that is empty, signs with the identity key in directory.
+func obtainSignature(file *evidence.RosterFile, member ceremony.Member, directory, signaturePath string) (evidence.Signature, error) {
+	if signaturePath != "" {
+		signature, err := keyfile.ReadSignature(signaturePath)
+		if err != nil {
+			return signature, newUsageError(err)
+		}
+		return signature, nil
+	}
+	identityKey, err := readIdentityKey(directory, member)
+	if err != nil {
+		return evidence.Signature{}, err
+	}
+	return identityKey.Sign(file.BuildMessage()), nil
 }
 
 func newRosterMergeCommand() *cobra.Command {

@@ -43,7 +43,8 @@ func (m Member) getSignedFields() evidence.Member {
 	return evidence.Member{Name: m.Name, LegalName: m.LegalName, IdentityKey: m.IdentityKey, NodeKey: m.NodeKey}
 }
 
-func (m Member) checkIdentityKey(identityKey evidence.PrivateKey) error {
+// CheckIdentityKey requires that identityKey is that of m.
+func (m Member) CheckIdentityKey(identityKey evidence.PrivateKey) error {
 	if publicKey := identityKey.GetPublicKey(); publicKey != m.IdentityKey {
 		return fmt.Errorf("the key file has the public key %x, expected the identity_key %x of member %q", publicKey[:],
 			m.IdentityKey[:], m.Name)
@@ -59,7 +60,8 @@ func (m Member) validateFields() error {
 
 // Keys are one firm's private keys with its member file.
 type Keys struct {
-	Member               Member
+	Member Member
+	// IdentityKey is nil if the firm keeps it outside quorate.
 	IdentityKey, NodeKey evidence.PrivateKey
 }
 
@@ -75,7 +77,13 @@ func GenerateKeys(name, legalName, address string) (Keys, error) {
 	return keys, keys.Member.validateFields()
 }
 
-// Write creates the two key files and the member file in directory. It writes nothing if one of them exists.
+// UseExternalIdentity replaces the identity key by one of which only publicKey is known.
+func (k *Keys) UseExternalIdentity(publicKey evidence.PublicKey) error {
+	k.IdentityKey, k.Member.IdentityKey = nil, publicKey
+	return k.Member.validateFields()
+}
+
+// Write creates the key files and the member file in directory. It writes nothing if one of them exists.
 func (k Keys) Write(directory string) error {
 	identityPath := filepath.Join(directory, keyfile.IdentityKeyName)
 	nodePath := filepath.Join(directory, keyfile.NodeKeyName)
@@ -90,8 +98,11 @@ func (k Keys) Write(directory string) error {
 	if err := textfile.CreateDirectory(directory, textfile.PrivateDirectoryMode); err != nil {
 		return err
 	}
+	if k.IdentityKey != nil {
+		err = keyfile.CreateKey(identityPath, k.IdentityKey)
+	}
 	return errors.Join(
-		keyfile.CreateKey(identityPath, k.IdentityKey),
+		err,
 		keyfile.CreateKey(nodePath, k.NodeKey),
 		textfile.Create(memberPath, append(text, '\n'), textfile.PublicMode),
 	)

@@ -26,12 +26,9 @@ func CreateRoster(members []Member, limits evidence.Limits) (*evidence.RosterFil
 	return evidence.NewRosterFile(terms, addresses)
 }
 
-// SignRoster adds the signature of member to file. It refuses a roster whose entry for member
+// CheckOwnEntry precedes the signature of member. It refuses a roster whose entry for member
 // differs from the member file: with a substituted node key, someone else could publish as member.
-func SignRoster(file *evidence.RosterFile, member Member, identityKey evidence.PrivateKey) error {
-	if err := member.checkIdentityKey(identityKey); err != nil {
-		return err
-	}
+func CheckOwnEntry(file *evidence.RosterFile, member Member) error {
 	index, found := file.Roster.FindMember(member.Name)
 	if !found && file.Predecessor != nil {
 		return fmt.Errorf("the roster has no member %q: add --leave if your firm agrees to its own removal", member.Name)
@@ -53,8 +50,7 @@ func SignRoster(file *evidence.RosterFile, member Member, identityKey evidence.P
 				field.name, member.Name, field.actual, field.expected, advice)
 		}
 	}
-	_, err := file.Sign(identityKey)
-	return err
+	return nil
 }
 
 // MergeSignatures copies the signatures of source to destination, whose addresses stay.

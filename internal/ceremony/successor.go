@@ -138,20 +138,16 @@ func ListChanges(successor *evidence.RosterFile) (changes []string) {
 	return changes
 }
 
-// ApproveOwnRemoval is SignRoster for a successor that does not have member.
-func ApproveOwnRemoval(file *evidence.RosterFile, member Member, identityKey evidence.PrivateKey) error {
+// CheckOwnRemoval is CheckOwnEntry for a successor that does not have member.
+func CheckOwnRemoval(file *evidence.RosterFile, member Member) error {
 	if _, found := file.Roster.FindMember(member.Name); found || file.Predecessor == nil {
 		return fmt.Errorf("--leave is set, but the roster does not remove %q", member.Name)
 	}
-	_, err := file.Sign(identityKey)
-	return err
+	return nil
 }
 
-// RenewNodeKey returns the keys of member with a new node key.
+// RenewNodeKey returns the keys of member with a new node key. identityKey may be nil.
 func RenewNodeKey(member Member, identityKey evidence.PrivateKey) (Keys, error) {
-	if err := member.checkIdentityKey(identityKey); err != nil {
-		return Keys{}, err
-	}
 	keys := Keys{Member: member, IdentityKey: identityKey, NodeKey: keyfile.GenerateKey()}
 	keys.Member.NodeKey = keys.NodeKey.GetPublicKey()
 	return keys, keys.Member.validateFields()

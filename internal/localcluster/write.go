@@ -133,7 +133,7 @@ func (o Options) encodeRoster(memberKeys []ceremony.Keys) ([]byte, error) {
 		return nil, err
 	}
 	for _, keys := range memberKeys {
-		if err := ceremony.SignRoster(file, keys.Member, keys.IdentityKey); err != nil {
+		if _, err := file.Sign(keys.IdentityKey); err != nil {
 			return nil, err
 		}
 	}
