@@ -9,15 +9,18 @@ import (
 	"github.com/hillcrest-clearing/quorate/internal/codec"
 )
 
-// MaxBlockEntryCount bounds the entries of one block.
+// MaxBlockEntryCount bounds the entries of a relay's block.
 const MaxBlockEntryCount = 1024
+
+// GetMaxEntryCount bounds the entries of any block. That of a closing has one, and one more for each member.
+func (r *Roster) GetMaxEntryCount() int { return max(MaxBlockEntryCount, 1+len(r.Members)) }
 
 // BlockHeader lists the entries that one vote covers.
 type BlockHeader struct {
 	Relay int
 	// Expiry is the time from which no honest member votes on the block.
 	Expiry Time
-	// Entries are distinct entry digests. 1 <= len(Entries) <= MaxBlockEntryCount.
+	// Entries are distinct entry digests. 1 <= len(Entries) <= Roster.GetMaxEntryCount().
 	Entries []Digest
 }
 
@@ -26,11 +29,12 @@ func (h *BlockHeader) appendFields(buffer []byte) []byte {
 	return codec.AppendList(codec.AppendUint64(AppendMember(buffer, h.Relay), uint64(h.Expiry)), h.Entries, AppendDigest)
 }
 
-// IsWellFormed reports whether h satisfies the invariant of Entries.
+// IsWellFormed reports whether h satisfies the invariant of Entries, and has at most MaxBlockEntryCount.
 func (h *BlockHeader) IsWellFormed() bool {
-	if len(h.Entries) == 0 || len(h.Entries) > MaxBlockEntryCount {
-		return false
-	}
+	return len(h.Entries) > 0 && len(h.Entries) <= MaxBlockEntryCount && h.hasDistinctEntries()
+}
+
+func (h *BlockHeader) hasDistinctEntries() bool {
 	// Sorting the first 8 bytes is several times faster, and decides unless two of them are equal.
 	prefixes := make([]uint64, 0, MaxBlockEntryCount/4)
 	for index := range h.Entries {
@@ -163,7 +167,7 @@ func (c *Certificate) EstimateSize() int { return computeCertificateSize(len(c.E
 // ComputeMaxCertificateSize returns the encoded size with the most entries and votes, and the longest rejection bitmaps.
 func (r *Roster) ComputeMaxCertificateSize() int {
 	const maxBitmapSize = MaxBlockEntryCount / 8
-	return computeCertificateSize(MaxBlockEntryCount, r.GetMemberCount()) + maxBitmapSize*r.GetMemberCount()
+	return computeCertificateSize(r.GetMaxEntryCount(), r.GetMemberCount()) + maxBitmapSize*r.GetMemberCount()
 }
 
 func computeCertificateSize(entryCount, voteCount int) int { return 18 + 32*entryCount + 83*voteCount }
@@ -188,8 +192,8 @@ func AppendCertificate(buffer []byte, certificate *Certificate) []byte {
 // It does not verify the signatures. The result is not nil and does not alias the input.
 func (r *Roster) ReadCertificate(reader *Reader) *Certificate {
 	header := BlockHeader{Relay: r.ReadMember(reader), Expiry: Time(reader.ReadUint64())}
-	header.Entries = codec.ReadList(reader, "entry", MaxBlockEntryCount, func() Digest { return ReadDigest(reader) })
-	if !header.IsWellFormed() {
+	header.Entries = codec.ReadList(reader, "entry", r.GetMaxEntryCount(), func() Digest { return ReadDigest(reader) })
+	if len(header.Entries) == 0 || !header.hasDistinctEntries() {
 		reader.Failf("block has no entry, or has one entry twice")
 	}
 	votes := codec.ReadList(reader, "vote", len(r.Members), func() Vote { return r.ReadVote(reader) })

@@ -35,9 +35,6 @@ func (f *RosterFile) validateSuccession() error {
 	case roster.Epoch != previous.Epoch+1 || roster.PreviousDigest != previous.digest:
 		return fmt.Errorf("wrong predecessor: epoch is %d and previous_digest is %s, expected %d and %s",
 			roster.Epoch, roster.PreviousDigest, previous.Epoch+1, previous.digest)
-	case previous.GetMemberCount() > MaxClosingMemberCount:
-		return fmt.Errorf("epoch %d has %d members, and can have a successor only with at most %d",
-			previous.Epoch, previous.GetMemberCount(), MaxClosingMemberCount)
 	case len(removed) > maxRemovedCount:
 		return fmt.Errorf("roster removes %d members (%s), limit is %d in one epoch, so that a member with all bulletins stays",
 			len(removed), joinNames(removed), maxRemovedCount)

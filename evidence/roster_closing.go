@@ -8,9 +8,6 @@ import (
 	"github.com/hillcrest-clearing/quorate/internal/codec"
 )
 
-// MaxClosingMemberCount is the largest n whose epoch can close: one block lists the closing and each member's head.
-const MaxClosingMemberCount = MaxBlockEntryCount - 1
-
 // ClosingTerms is the one decision that ends an epoch.
 type ClosingTerms struct {
 	// Successor is the digest of the next epoch's roster.

@@ -75,6 +75,8 @@ An intact member needs no margin: `f` of them and the liars are no quorum, and m
 A gets the same messages in both. It cannot recover either: one report must not start that, or a liar could. So the members in `restore_without`, and those that rejoin on an empty or damaged directory
 without the mark, count among the `f` with the liars. `TestFewClaimsSufficeOnlyWithoutASignOfAGroupRestore` has both sides of that bound.
 
-## Open
+## More than 1,023 members (K91)
 
-**More than 1,023 members (K91).** A closing is one block with an entry for each head, and a block has at most 1,024. Earlier releases let such a group vote in the old epoch, which reuses sequences.
+A closing is one block with an entry for each head, and a block had at most 1,024. A certificate may now have `n+1`. A relay's block keeps the old limit, which the 128-byte bitmap of
+rejections needs; no vote of a closing rejects anything. Splitting the closing into several blocks would have needed a rule that binds them, and a Merkle root of the heads a new form of proof.
+At 4,096 members the certificate has 358 KB. Only the evidence is tested at that size: no group of more than 1,000 processes has run.

@@ -439,7 +439,7 @@ class Roster {
 /** @param {Roster} previous @param {Roster} roster @param {any} form of roster @param {boolean} isEvidence @returns {Closing | null} */
 function verifySuccession(previous, roster, { approvals, previous_closing: closing }, isEvidence) {
   const removedCount = previous.names.filter((name) => !roster.names.includes(name)).length;
-  check(previous.names.length <= 1023 && removedCount < previous.quorumSize - previous.faultBound, "predecessor has too many members, or too many are removed");
+  check(removedCount < previous.quorumSize - previous.faultBound, "too many members are removed");
   check(approvals === undefined || requireArray(approvals).length > 0, "approvals is empty");
   const approvers = requireArray(approvals ?? []).map((approval) => previous.names.indexOf(requireMembers(approval, "member signature").member));
   check(approvers.every((approver, index) => approver > (approvers[index - 1] ?? -1)), "approvals are not by members of the predecessor, in their order");
@@ -696,7 +696,7 @@ function readCertificate(roster, reader) {
   const start = reader.offset;
   roster.readMember(reader);
   const expiry = reader.readTime();
-  const entries = buildArray(reader.readUint("entry count", 4, 1, 1024), () => reader.readBytes(32).toString("hex"));
+  const entries = buildArray(reader.readUint("entry count", 4, 1, Math.max(1024, roster.names.length + 1)), () => reader.readBytes(32).toString("hex"));
   check(new Set(entries).size === entries.length, "block has an entry twice");
   const blockDigest = computeHash(roster.encodePrefix(TAG.block), reader.getBytesSince(start));
   const votes = buildArray(reader.readUint("vote count", 4, roster.quorumSize, roster.names.length), () => {

@@ -130,7 +130,6 @@ func (c *Closer) setStatus(member int, status *Status) {
 // NewCloser starts a member from the report on its disk, which may be old or nil.
 func NewCloser(config Config, stored *Report, now Now) *Closer {
 	if stored == nil && !config.Roster.IsTwoPhase() {
-		// A roster above evidence.MaxClosingMemberCount has no successor.
 		if successor, err := config.NewSelfSuccessor(evidence.Recovery{}); err == nil {
 			stored = &Report{Successor: successor}
 		}

@@ -37,7 +37,6 @@ func (c *Closer) addLossStatement(statement *LossStatement) {
 	if len(statements) != c.Roster.GetFaultBound()+1 {
 		return
 	}
-	// A roster above evidence.MaxClosingMemberCount has no successor.
 	if successor, err := c.NewSelfSuccessor(evidence.Recovery{}); err == nil {
 		c.adoptReport(&Report{Successor: successor, Statements: statements})
 	}

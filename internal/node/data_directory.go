@@ -2,12 +2,10 @@ package node
 
 import (
 	"context"
-	"fmt"
 	"log/slog"
 	"slices"
 	"time"
 
-	"github.com/hillcrest-clearing/quorate/evidence"
 	"github.com/hillcrest-clearing/quorate/internal/config"
 	"github.com/hillcrest-clearing/quorate/internal/disk"
 	"github.com/hillcrest-clearing/quorate/internal/history"
@@ -22,10 +20,6 @@ const superblockRenewalInterval = time.Second
 // AdmitDataDirectory must precede every write of a process to the data directory. It refuses an incompatible one without a change,
 // and otherwise returns the result of superblock.MarkIfRestored. fileSystem is nil for the operating system's.
 func AdmitDataDirectory(settings *config.Node, fileSystem disk.FS) (isCopy bool, err error) {
-	if roster := settings.Roster; !roster.IsTwoPhase() && roster.GetMemberCount() > evidence.MaxClosingMemberCount {
-		return false, fmt.Errorf("the roster is of an earlier release and has %d members, but an upgrade allows at most %d: "+
-			"keep that release, or create a new group", roster.GetMemberCount(), evidence.MaxClosingMemberCount)
-	}
 	options := store.Options{Directory: settings.DataDirectory, FS: fileSystem}
 	err = history.CheckCompatibility(options, settings.Roster.Members[settings.Self].Name, settings.RosterFile.GetAdopted())
 	return err == nil && fileSystem == nil && superblock.MarkIfRestored(settings.DataDirectory, store.HasManifest(options)), err

@@ -2,17 +2,13 @@ package node
 
 import (
 	"bytes"
-	"os"
 	"slices"
-	"strings"
 	"testing"
 	"time"
 
 	"github.com/hillcrest-clearing/quorate/evidence"
-	"github.com/hillcrest-clearing/quorate/internal/config"
 	"github.com/hillcrest-clearing/quorate/internal/durable"
 	"github.com/hillcrest-clearing/quorate/internal/store"
-	"github.com/hillcrest-clearing/quorate/internal/testkit/testroster"
 )
 
 // The sender, member 2, signed two ready entries for one batch. With its vote and that of member 0, the absent member has
@@ -40,29 +36,5 @@ func TestUpgradeKeepsTheDeliveredOneOfTwoReadyEntries(t *testing.T) {
 	c.waitForEpoch(2, c.hosts...)
 	if actual, expected := c.hosts[0].GetRosterFile().PreviousClosing.Heads[sender], links[0].GetHead().Position; actual != expected {
 		t.Errorf("the closing has the head %v, expected the delivered link %v", actual, expected)
-	}
-}
-
-func TestGroupThatCannotCloseItsEpochIsRefusedOnlyForAnUpgrade(t *testing.T) {
-	t.Parallel()
-	const maxCount = evidence.MaxClosingMemberCount
-	for _, test := range []struct {
-		group     *testroster.Group
-		isRefused bool
-	}{
-		{testroster.NewThreePhaseGroup(maxCount), false},
-		{testroster.NewThreePhaseGroup(maxCount + 1), true},
-		{testroster.NewGroup(maxCount + 1), false},
-	} {
-		settings := &config.Node{RosterFile: test.group.NewRosterFile(), Roster: test.group.Roster}
-		settings.DataDirectory = t.TempDir()
-		_, err := AdmitDataDirectory(settings, nil)
-		if (err != nil) != test.isRefused || err != nil && !strings.Contains(err.Error(), "an upgrade allows at most 1023") {
-			t.Errorf("%d members, two phases %t: the error is %v, expected a refusal: %t",
-				test.group.GetMemberCount(), test.group.IsTwoPhase(), err, test.isRefused)
-		}
-		if entries, err := os.ReadDir(settings.DataDirectory); err != nil || test.isRefused && len(entries) > 0 {
-			t.Errorf("data_dir has %v with the error %v after a refusal, expected no file", entries, err)
-		}
 	}
 }
