@@ -71,7 +71,7 @@ func parseSharedRecord(roster *evidence.Roster, body []byte) (sharedRecord, erro
 
 func readCertificateRecord(roster *evidence.Roster, reader *codec.Reader) *evidence.Certificate {
 	header := evidence.BlockHeader{Relay: roster.ReadMember(reader), Expiry: evidence.Time(reader.ReadUint64())}
-	header.Entries = codec.ReadList(reader, "entry", evidence.MaxBlockEntryCount, func() evidence.Digest {
+	header.Entries = codec.ReadList(reader, "entry", roster.GetMaxEntryCount(), func() evidence.Digest {
 		return evidence.ReadDigest(reader)
 	})
 	voter, earliest := uint64(0), header.Expiry
