@@ -19,13 +19,15 @@ import (
 	"github.com/hillcrest-clearing/quorate/internal/version"
 )
 
-// applicationProtocol is the ALPN name of this package's hello and frames, and of the messages and voting rules
+// getApplicationProtocol returns the ALPN name of this package's hello and frames, and of the messages and voting rules
 // above them. Members with different names must not connect, since their rules are not safe together.
-var applicationProtocol = fmt.Sprint("quorate/", version.GetProtocol())
+func getApplicationProtocol() string { return fmt.Sprint("quorate/", version.GetProtocol()) }
 
-// protocolAdvice is also offered as an ALPN name, because a server of any release logs the names that it refuses.
-var protocolAdvice = "the members run different releases, and one needs peer protocol " + applicationProtocol +
-	": upgrade the older node, as CHANGELOG.md describes"
+// formatProtocolAdvice returns a text that is also offered as an ALPN name, because a server of any release logs the names that it refuses.
+func formatProtocolAdvice() string {
+	return "the members run different releases, and one needs peer protocol " + getApplicationProtocol() +
+		": upgrade the older node, as CHANGELOG.md describes"
+}
 
 // unknownMember stands for the peer of an inbound connection until it is authenticated.
 const unknownMember = -1
@@ -84,7 +86,7 @@ func newAuthenticator(roster *evidence.Roster, self int, key evidence.PrivateKey
 	a.tlsConfig = &tls.Config{
 		MinVersion:       tls.VersionTLS13,
 		CurvePreferences: []tls.CurveID{tls.X25519},
-		NextProtos:       []string{applicationProtocol, protocolAdvice},
+		NextProtos:       []string{getApplicationProtocol(), formatProtocolAdvice()},
 		Certificates:     []tls.Certificate{{Certificate: [][]byte{certificate}, PrivateKey: signer}},
 		ClientAuth:       tls.RequireAnyClientCert,
 		// VerifyConnection pins the key, in place of chain, name and expiry checks.
@@ -103,8 +105,8 @@ func newAuthenticator(roster *evidence.Roster, self int, key evidence.PrivateKey
 // identifyMember returns the member whose key is in the peer's certificate. The peer has
 // proved possession of that key only once the TLS handshake is complete.
 func (a *authenticator) identifyMember(state tls.ConnectionState) (int, error) {
-	if state.NegotiatedProtocol != applicationProtocol {
-		return 0, fmt.Errorf("application protocol is %q, expected %q", state.NegotiatedProtocol, applicationProtocol)
+	if state.NegotiatedProtocol != getApplicationProtocol() {
+		return 0, fmt.Errorf("application protocol is %q, expected %q", state.NegotiatedProtocol, getApplicationProtocol())
 	}
 	key, ok := state.PeerCertificates[0].PublicKey.(ed25519.PublicKey)
 	if !ok {
@@ -132,7 +134,7 @@ func (a *authenticator) runHandshake(socket *socket, dialedMember int) (session,
 	if err := result.stream.Handshake(); err != nil {
 		// crypto/tls has no error type for a refused ALPN name, at either side.
 		if strings.Contains(err.Error(), "application protocol") {
-			return result, fmt.Errorf("%s (TLS handshake: %w)", protocolAdvice, err)
+			return result, fmt.Errorf("%s (TLS handshake: %w)", formatProtocolAdvice(), err)
 		}
 		return result, fmt.Errorf("TLS handshake: %w", err)
 	}

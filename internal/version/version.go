@@ -32,3 +32,6 @@ type Build struct {
 	Release  string `json:"release"`
 	Protocol uint64 `json:"protocol"`
 }
+
+// SetProtocol lets the test harness stand in for a later build. It precedes every other call of this package.
+func SetProtocol(number string) { protocol = number }
