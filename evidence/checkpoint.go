@@ -105,8 +105,12 @@ func (r *Roster) BuildCheckpointMessage(statement *CheckpointStatement) []byte {
 //
 //	statement | q times: member u16 | signature [64]
 func AppendCheckpoint(buffer []byte, checkpoint *Checkpoint) []byte {
-	buffer = AppendCheckpointStatement(buffer, &checkpoint.CheckpointStatement)
-	for _, signed := range checkpoint.Signatures {
+	return AppendQuorumSignatures(AppendCheckpointStatement(buffer, &checkpoint.CheckpointStatement), checkpoint.Signatures)
+}
+
+// AppendQuorumSignatures appends, for each of signatures: member u16 | signature [64].
+func AppendQuorumSignatures(buffer []byte, signatures []MemberSignature) []byte {
+	for _, signed := range signatures {
 		buffer = append(AppendMember(buffer, signed.Member), signed.Signature[:]...)
 	}
 	return buffer
@@ -114,15 +118,19 @@ func AppendCheckpoint(buffer []byte, checkpoint *Checkpoint) []byte {
 
 // ReadCheckpoint reads the encoding of AppendCheckpoint. It verifies no signature.
 func (r *Roster) ReadCheckpoint(reader *Reader, hasDigests bool) *Checkpoint {
-	checkpoint := &Checkpoint{CheckpointStatement: r.ReadCheckpointStatement(reader, hasDigests)}
-	for previous := -1; len(checkpoint.Signatures) < r.GetQuorumSize() && reader.Err() == nil; {
+	return &Checkpoint{CheckpointStatement: r.ReadCheckpointStatement(reader, hasDigests), Signatures: r.ReadQuorumSignatures(reader)}
+}
+
+// ReadQuorumSignatures reads q signatures in the encoding of AppendQuorumSignatures. It verifies none.
+func (r *Roster) ReadQuorumSignatures(reader *Reader) (signatures []MemberSignature) {
+	for previous := -1; len(signatures) < r.GetQuorumSize() && reader.Err() == nil; {
 		signed := MemberSignature{Member: r.ReadMember(reader)}
 		if reader.ReadInto(signed.Signature[:]); signed.Member <= previous {
-			reader.Failf("checkpoint has member %d after member %d, expected ascending order", signed.Member, previous)
+			reader.Failf("signature of member %d follows that of member %d, expected ascending order", signed.Member, previous)
 		}
-		checkpoint.Signatures, previous = append(checkpoint.Signatures, signed), signed.Member
+		signatures, previous = append(signatures, signed), signed.Member
 	}
-	return checkpoint
+	return signatures
 }
 
 // AppendCheckpointRecord appends: has digests u8 | checkpoint | the encoding of AppendPinProof.

@@ -29,7 +29,7 @@ func (c *Controller) SelectPath(now time.Duration, peer int, message wire.Messag
 	switch kind := message.GetKind(); {
 	case kind == wire.KindVote:
 		return WithReceipts
-	case isRelayed(kind) && peer == broadcast.AllPeers && c.isRelay(c.self):
+	case isRelayed(kind) && peer == broadcast.AllPeers && c.isRelay(c.self), kind == wire.KindPollCertificate:
 		return ThroughTree
 	case isReply(kind) && c.control.GetDebt(now, peer) > 2*c.controlBurst:
 		// A reply is charged only once it is encoded, so peer can queue many requests before the first charge pauses it.
@@ -48,6 +48,8 @@ func (c *Controller) RecordSent(now time.Duration, peer int, message wire.Messag
 		for _, lock := range block.Locks {
 			c.refundEntry(now, lock.Subject, lock.Certificate)
 		}
+	} else if message.GetKind() == wire.KindPollSignature {
+		c.chargeControl(now, peer, 2*signatureCost)
 	} else if isReply(message.GetKind()) {
 		c.control.Charge(now, peer, time.Duration(size)*repliedByteCost)
 		c.chargeBurst(now, peer, time.Duration(size)*receivedByteCost) // Most of repliedByteCost is for bandwidth.

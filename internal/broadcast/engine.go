@@ -22,6 +22,8 @@ type (
 	Write = commit.Write
 	// Read asks the caller to answer a peer's Fetch from the disk.
 	Read = catchup.Read
+	// Verification is a batch of signatures for the caller to check.
+	Verification = local.Verification
 	// Window says what Propose accepts now.
 	Window = sender.Window
 	// Relays are the members that may relay for others.
@@ -54,6 +56,8 @@ type Config struct {
 	IsCopy bool
 	// SkippedPeers are the members for whose backups a restored group does not wait.
 	SkippedPeers []int
+	// ForcesCollectors makes a small group poll as a large one does. It is slower there, and lets tests cover more schedules.
+	ForcesCollectors bool
 }
 
 // Output holds the effects that need no further sync. Any of Messages and Reads may be lost.
@@ -63,6 +67,8 @@ type Output struct {
 	// Unverified are certificates that this member built as a relay. The caller
 	// verifies each one and calls HandleVerdict.
 	Unverified []*evidence.Certificate
+	// Verifications are less urgent. The caller runs each and calls HandleVerification.
+	Verifications []Verification
 }
 
 // Engine is one member's part of the protocol, from one start to the next.
@@ -76,7 +82,11 @@ type Engine struct {
 
 // NewEngine starts a member from the heads and locks on its disk, which may be old or empty.
 func NewEngine(config Config, heads []evidence.Head, locks durable.Locks, now Now) *Engine {
-	return &Engine{View: View{roles: newRoles(config, heads, locks, now)}, nextTickAt: now.Counter}
+	engine := &Engine{View: View{roles: newRoles(config, heads, locks, now)}, nextTickAt: now.Counter}
+	if config.Roster.IsLargeGroup() || config.ForcesCollectors {
+		engine.roles.poll.UseCollectors()
+	}
+	return engine
 }
 
 // applyInput runs input at now. If the process ran late, the relay is not blamed for that time.
@@ -92,7 +102,11 @@ func (e *Engine) applyInput(now Now, input func()) {
 
 // Step handles a verified message from another member.
 func (e *Engine) Step(now Now, from int, message wire.Message) {
-	e.applyInput(now, func() { e.roles.routeMessage(from, message) })
+	e.applyInput(now, func() {
+		if !e.roles.canVote() || !e.roles.poll.HandleCollection(from, message) {
+			e.roles.routeMessage(from, message)
+		}
+	})
 }
 
 // SetReachable records whether messages pass between this member and peer.
@@ -156,7 +170,7 @@ func (e *Engine) Propose(
 	return batch
 }
 
-// DemandCompleteness makes the member ask all peers until GetCompleteThrough has reached through.
+// DemandCompleteness makes the member poll the group until GetCompleteThrough has reached through.
 func (e *Engine) DemandCompleteness(through evidence.Time) { e.roles.poll.DemandCompleteness(through) }
 
 // HandleVerdict completes the verification of a certificate from Output.Unverified.
@@ -167,6 +181,11 @@ func (e *Engine) HandleVerdict(now Now, certificate *evidence.Certificate, inval
 			e.roles.handleCertificate(e.roles.member.Self, certificate)
 		}
 	})
+}
+
+// HandleVerification completes one of Output.Verifications, in which the signatures of invalidMembers are invalid.
+func (e *Engine) HandleVerification(now Now, verification Verification, invalidMembers []int) {
+	e.applyInput(now, func() { verification.HandleResult(invalidMembers) })
 }
 
 // RecordVerifyTime notes that verifying a block took elapsed, and would take cost on an idle
@@ -185,7 +204,7 @@ func (e *Engine) smoothLocalTime(mean, sample time.Duration) time.Duration {
 func (e *Engine) TakeOutput() Output {
 	return Output{
 		Messages: e.roles.member.TakeMessages(), Reads: e.roles.supplier.TakeReads(),
-		Unverified: e.roles.relay.TakeUnverified(),
+		Unverified: e.roles.relay.TakeUnverified(), Verifications: e.roles.member.TakeVerifications(),
 	}
 }
 

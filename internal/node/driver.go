@@ -117,6 +117,9 @@ func (d *driver) applyInput(input engineInput) {
 	for _, certificate := range output.Unverified {
 		d.unverified <- certificate
 	}
+	for _, verification := range output.Verifications {
+		go d.runVerification(verification)
+	}
 	for _, read := range output.Reads {
 		d.node.supplier.enqueueFetch(read.Peer, storeFetch{Fetch: read.Fetch, store: d.node.store})
 	}
@@ -277,6 +280,16 @@ func (d *driver) runTimer(ctx context.Context) {
 			engine.Tick(now)
 		})
 	}
+}
+
+func (d *driver) runVerification(verification broadcast.Verification) {
+	var invalidMembers []int
+	for index := range d.node.roster.FindInvalidSignatures(verification.Checks) {
+		invalidMembers = append(invalidMembers, verification.Checks[index].Member)
+	}
+	d.applyInput(func(engine *broadcast.Engine, now broadcast.Now) {
+		engine.HandleVerification(now, verification, invalidMembers)
+	})
 }
 
 // runVerdicts verifies the certificates that this node builds as a relay, in order.

@@ -32,6 +32,10 @@ const (
 	KindProgress
 	KindProbe
 	KindProbeReply
+	KindPollRequest
+	KindPollProposal
+	KindPollSignature
+	KindPollCertificate
 
 	MaxKind Kind = 31
 )
@@ -62,6 +66,10 @@ var constructors = map[Kind]func() Message{
 	KindLinkRequest:     func() Message { return new(LinkRequest) },
 	KindProgressRequest: func() Message { return new(ProgressRequest) },
 	KindProgress:        func() Message { return new(Progress) },
+	KindPollRequest:     func() Message { return new(PollRequest) },
+	KindPollProposal:    func() Message { return new(PollProposal) },
+	KindPollSignature:   func() Message { return new(PollSignature) },
+	KindPollCertificate: func() Message { return new(PollCertificate) },
 }
 
 // Append appends: kind u8 | fields.

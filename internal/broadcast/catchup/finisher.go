@@ -145,11 +145,12 @@ func (f *Finisher) getSteadyDelay() time.Duration {
 	return min(f.getBaseDelay(), max(f.member.RelayTimeout/2, ComputeMaxLag(f.member.Roster)/8))
 }
 
+// computeFinisherSpread returns the random part of a timer, in delays. The first of all members' timers then expires soon after one delay.
+func computeFinisherSpread(memberCount int) int { return max(1, min(4, memberCount/4), memberCount/16) }
+
 func (f *Finisher) startTimer(timer *finishTimer) {
-	// The first of the members' timers then expires soon after the delay, at any member count.
-	spreadFactor := max(1, min(4, len(f.timers)/4), len(f.timers)/16)
 	delay := local.ComputeBackoff(f.getBaseDelay(), timer.attemptCount, maxFinishInterval)
-	length := delay + time.Duration(f.member.Random.Int64N(int64(delay)*int64(spreadFactor)))
+	length := delay + time.Duration(f.member.Random.Int64N(int64(delay)*int64(computeFinisherSpread(len(f.timers)))))
 	steadyShare := float64(local.ComputeBackoff(f.getSteadyDelay(), timer.attemptCount, maxFinishInterval)) / float64(delay)
 	timer.nextAt, timer.steadyAt = f.member.Now.Counter+length, f.member.Now.Counter+time.Duration(float64(length)*steadyShare)
 }

@@ -36,7 +36,9 @@ func getRepeatInterval(roster *evidence.Roster) time.Duration { return ComputeMa
 // had delivered when the requests left. The honest peers are at least q-1, so that needs no reply of a faulty one.
 // A reported lock may be outranked instead, so a request is repeated for the links that the peer has held since the first.
 // An announcement counts as the reply to a request of the time that it states, so a small group seldom sends one.
+// After UseCollectors, the member sends requests to all peers only while the collectors fail.
 type Poll struct {
+	collectedPoll
 	member      *local.Member
 	chains      Chains
 	recordClaim func(peer int, claim Claim)
@@ -92,7 +94,7 @@ func (p *Poll) GetCurrentUntil() time.Duration { return p.currentUntil }
 // GetCompleteThrough returns a time by which the disk has every link that any honest member had delivered, or 0.
 func (p *Poll) GetCompleteThrough() evidence.Time { return p.completeThrough }
 
-// DemandCompleteness makes the member ask all peers until GetCompleteThrough has reached through.
+// DemandCompleteness makes the member poll the group until GetCompleteThrough has reached through.
 func (p *Poll) DemandCompleteness(through evidence.Time) {
 	p.demandedThrough = max(p.demandedThrough, through)
 }
@@ -117,7 +119,9 @@ func (p *Poll) listLockedHeights(lockedBy evidence.Time) []uint64 {
 
 // HandleReply records peer's heights, together with those of this member, which is the q-th of the poll.
 func (p *Poll) HandleReply(peer int, progress *wire.Progress) {
-	if poll := &p.peers[peer]; poll.isPending() && progress.Nonce == p.computeNonce(poll) {
+	if progress.Nonce == 0 && p.collector != nil {
+		p.recordClaim(peer, Claim{Heights: progress.Heights})
+	} else if poll := &p.peers[peer]; poll.isPending() && progress.Nonce == p.computeNonce(poll) {
 		p.recordHeights(poll, func(sender int) uint64 { return progress.Heights[sender] })
 	}
 }
@@ -168,7 +172,7 @@ func (p *Poll) Reset() {
 		// What a reply proved about the time of its request stays true, so a lapse does not restart the requests for a demand.
 		p.peers[peer] = peerPoll{reached: request{sentAt: p.peers[peer].reached.sentAt}}
 	}
-	p.currentUntil, p.resumedAt = 0, 0
+	p.currentUntil, p.resumedAt, p.requests, p.directAt = 0, 0, nil, 0
 }
 
 func (p *Poll) hasStored(heights []uint64) bool {
@@ -183,7 +187,9 @@ func (p *Poll) hasStored(heights []uint64) bool {
 // Tick requires that the member can vote.
 func (p *Poll) Tick() {
 	p.resumedAt = cmp.Or(p.resumedAt, p.member.Now.Time.Latest)
-	times, expiries := make([]evidence.Time, len(p.peers)), make([]time.Duration, len(p.peers))
+	if !p.member.Roster.IsLargeGroup() {
+		p.DemandCompleteness(p.resumedAt) // The first poll then takes one round trip.
+	}
 	for peer := range p.peers {
 		switch poll := &p.peers[peer]; {
 		case poll.heights == nil:
@@ -193,6 +199,18 @@ func (p *Poll) Tick() {
 			poll.isLocked = hasReached(p.chains, Claim{Heights: poll.heights})
 			p.recordClaim(peer, Claim{Heights: poll.heights})
 		}
+	}
+	p.countReachedPeers()
+	if (p.collector == nil || p.tickCollectors()) && !p.member.IsYieldingToRound() {
+		p.sendDemandedRequests()
+		p.sendPeriodicRequests()
+		p.repeatRequests()
+	}
+}
+
+func (p *Poll) countReachedPeers() {
+	times, expiries := make([]evidence.Time, len(p.peers)), make([]time.Duration, len(p.peers))
+	for peer := range p.peers {
 		times[peer], expiries[peer] = p.peers[peer].reached.sentAt, p.peers[peer].reached.expiresAt
 	}
 	times[p.member.Self], expiries[p.member.Self] = p.member.Now.Time.Earliest, local.Never
@@ -200,11 +218,6 @@ func (p *Poll) Tick() {
 	slices.Sort(expiries)
 	quorumIndex := len(p.peers) - p.member.Roster.GetQuorumSize()
 	p.completeThrough, p.currentUntil = max(p.completeThrough, times[quorumIndex]), expiries[quorumIndex]
-	if !p.member.IsYieldingToRound() {
-		p.sendDemandedRequests()
-		p.sendPeriodicRequests()
-		p.repeatRequests()
-	}
 }
 
 func (p *Poll) sendDemandedRequests() {
@@ -247,10 +260,13 @@ func (p *Poll) sendRequestsInTurn(nextIndex *int, maxCount int, isDue func(poll 
 	}
 }
 
+func (p *Poll) newRequest() request {
+	now := p.member.Now
+	return request{expiresAt: now.Counter + ComputeMaxLag(p.member.Roster), sentAt: now.Time.Earliest, lockedBy: now.Time.Latest}
+}
+
 func (p *Poll) sendRequest(peer int) {
-	poll, now := &p.peers[peer], p.member.Now
-	poll.latest = request{expiresAt: now.Counter + ComputeMaxLag(p.member.Roster), sentAt: now.Time.Earliest, lockedBy: now.Time.Latest}
-	poll.heights = nil
+	p.peers[peer].latest, p.peers[peer].heights = p.newRequest(), nil
 	p.sendLatestRequest(peer)
 }
 

@@ -75,6 +75,7 @@ type Member struct {
 	reachable      []bool
 	reachableCount int
 	outbox         []Outgoing
+	verifications  []Verification
 	// hadTime is true once the member has had trusted time. recoveringUntil follows its last lapse in a large group.
 	hadTime         bool
 	recoveringUntil time.Duration

@@ -44,7 +44,7 @@ func newProcess(owner *host) *process {
 	started := &process{host: owner}
 	started.timer = timer{process: started, at: never, action: func() { started.engine.Tick(started.readNow()) }}
 	config := broadcast.Config{Roster: owner.roster, Self: owner.member, Signer: placeholderSigner{}, Seed: owner.drawSeed()}
-	config.VoterState = owner.voterState
+	config.VoterState, config.ForcesCollectors = owner.voterState, owner.forcesCollectors
 	config.IsCopy = owner.voterState == wire.VoterRestored
 	if owner.runsPeerLayer {
 		started.peers = newPeerLayer(started)
@@ -132,6 +132,9 @@ func (p *process) flushOutput() {
 	}
 	for _, certificate := range output.Unverified {
 		p.schedule(p.drawDuration(p.maxDelay), func() { p.engine.HandleVerdict(p.readNow(), certificate, findInvalidVoters(certificate)) })
+	}
+	for _, verification := range output.Verifications {
+		p.schedule(p.drawDuration(p.maxDelay), func() { p.engine.HandleVerification(p.readNow(), verification, findInvalidSigners(verification)) })
 	}
 	if p.write == nil && p.engine.HasWrite() {
 		p.startWrite()

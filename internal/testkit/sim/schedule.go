@@ -35,7 +35,7 @@ func runSeed(seed uint64, hasDeadlines bool, trace io.Writer) (Result, error) {
 	random := rand.New(rand.NewPCG(seed, 0))
 	settings := drawSettings(random)
 	settings.selectPeerLayer(seed)
-	settings.hasDeadlines = hasDeadlines
+	settings.hasDeadlines, settings.forcesCollectors = hasDeadlines, seed%3 == 2
 	return newSimulation(settings, random, trace).runSchedule()
 }
 

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/hillcrest-clearing/quorate/evidence"
+	"github.com/hillcrest-clearing/quorate/internal/broadcast"
 	"github.com/hillcrest-clearing/quorate/internal/testkit/testroster"
 )
 
@@ -25,6 +26,8 @@ type settings struct {
 	// runsPeerLayer passes all messages through packages dissemination and admission. The hooks of
 	// the simulation do not see those that travel through a tree.
 	runsPeerLayer bool
+	// forcesCollectors is that of broadcast.Config.
+	forcesCollectors bool
 	// hasDeadlines gives some batches of the load a deadline.
 	hasDeadlines bool
 	// defect is zero except in the tests of the checker.
@@ -92,6 +95,15 @@ type placeholderSigner struct{}
 
 // Sign returns validSignature.
 func (placeholderSigner) Sign([]byte) evidence.Signature { return validSignature }
+
+func findInvalidSigners(verification broadcast.Verification) (members []int) {
+	for _, check := range verification.Checks {
+		if check.Signature != validSignature {
+			members = append(members, check.Member)
+		}
+	}
+	return members
+}
 
 func findInvalidVoters(certificate *evidence.Certificate) (voters []int) {
 	for index := range certificate.Votes {

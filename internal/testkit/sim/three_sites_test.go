@@ -9,7 +9,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/hillcrest-clearing/quorate/internal/testkit/knownbug"
 	"github.com/hillcrest-clearing/quorate/internal/testkit/testroster"
 )
 
@@ -75,5 +74,7 @@ func TestLoadAtAColdStartIsNotHeld(t *testing.T) {
 	t.Parallel()
 	// The three-phase protocol met this limit.
 	const limit = 116 * time.Millisecond
-	knownbug.ExpectFailure(t, "K142", startThreeSites(t).checkLatency(limit))
+	if err := startThreeSites(t).checkLatency(limit); err != nil {
+		t.Error(err)
+	}
 }
