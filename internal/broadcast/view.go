@@ -6,6 +6,7 @@ import (
 	"github.com/hillcrest-clearing/quorate/evidence"
 	"github.com/hillcrest-clearing/quorate/internal/broadcast/catchup"
 	"github.com/hillcrest-clearing/quorate/internal/broadcast/chain"
+	"github.com/hillcrest-clearing/quorate/internal/broadcast/local"
 )
 
 // View reads the state of an Engine, as of its last input.
@@ -111,3 +112,6 @@ func (v View) HasWrite() bool { return v.roles.writes.HasWrite() }
 // GetUnsyncedBytes returns the approximate size of the state that is not on disk yet, and of the
 // actions that wait for it. The caller bounds it by delaying input.
 func (v View) GetUnsyncedBytes() int64 { return v.roles.writes.GetUnsyncedBytes() }
+
+// GetLoad returns the estimate by which the caller paces its background work.
+func (v View) GetLoad() local.Load { return v.roles.member.Load }

@@ -151,6 +151,7 @@ func (d *driver) publishState(now broadcast.Now) {
 		d.deadline = deadline
 		d.timer.Reset(deadline - now.Counter)
 	}
+	d.node.timekeeper.SetProcessorDelay(engine.GetLoad().ProcessorDelay)
 	d.unsyncedBytes.Store(engine.GetUnsyncedBytes())
 	d.currentUntil.Store(int64(engine.GetCurrentUntil()))
 	d.completeThrough.Store(int64(engine.GetCompleteThrough()))

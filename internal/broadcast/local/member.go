@@ -62,6 +62,8 @@ type Member struct {
 	PeakCycleTime time.Duration
 	// SyncTime is the recent duration of a write and its sync.
 	SyncTime time.Duration
+	// Load is this member's own.
+	Load Load
 	// SpreadTime is the time that wire.ProbePaddingSize bytes take to reach all members, or 0 unless the links are slow.
 	SpreadTime time.Duration
 	// ProbingUntil is 0 unless the links are suspect and their measurement is awaited. Senders pause until then.

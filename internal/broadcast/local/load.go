@@ -1,0 +1,33 @@
+package local
+
+import "time"
+
+// Load estimates how long work waits for this member's own resources. Every timeout and every rate of background
+// work that must allow for a busy host derives from it. It times no relay, so a slow one cannot raise it.
+type Load struct {
+	// ProcessorDelay is the longest recent delay of this member's timer, and SyncTime its longest recent write, the running one included.
+	ProcessorDelay, SyncTime time.Duration
+	// LinkDelay is the last measured time in which wire.ProbePaddingSize bytes reach all members, however fast the links are.
+	LinkDelay time.Duration
+}
+
+// GetHostDelay returns the time that a host as busy as this one can add to a step.
+func (l Load) GetHostDelay() time.Duration { return l.ProcessorDelay + l.SyncTime }
+
+// RecordWaits takes the time by which the next tick is overdue, and the age of the running write or 0.
+func (m *Member) RecordWaits(timerDelay, writeAge time.Duration) {
+	m.Load.ProcessorDelay = max(m.Load.ProcessorDelay, min(timerDelay, m.Timing.AnswerWindow/4))
+	m.Load.SyncTime = max(m.Load.SyncTime, min(writeAge, m.Timing.AnswerWindow/2))
+}
+
+// DecayAtTick halves ProcessorDelay in 11 ticks, and LinkDelay in 22.
+func (l *Load) DecayAtTick() {
+	l.ProcessorDelay -= l.ProcessorDelay / 16
+	l.LinkDelay -= l.LinkDelay / 32
+}
+
+// DecayAtWrite halves SyncTime in 5 writes.
+func (l *Load) DecayAtWrite() { l.SyncTime -= l.SyncTime / 8 }
+
+// GetByteTime returns the measured time in which this member's links carry one byte, or 0.
+func (m *Member) GetByteTime() time.Duration { return computeByteTime(max(m.SpreadTime, m.Load.LinkDelay)) }
