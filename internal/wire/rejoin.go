@@ -1,6 +1,7 @@
 package wire
 
 import (
+	"crypto/sha256"
 	"encoding/binary"
 
 	"github.com/hillcrest-clearing/quorate/evidence"
@@ -42,6 +43,8 @@ func readSummary(reader *codec.Reader) Summary {
 type Query struct {
 	// Nonce is random [24] | time i64, so an answer that repeats it also names the time.
 	Nonce evidence.Digest
+	// ReportDigest is that of a Report which the asker has merged.
+	ReportDigest evidence.Digest
 }
 
 const queryTimeOffset = 24
@@ -60,11 +63,13 @@ func (m *Query) GetTime() evidence.Time {
 // GetKind returns KindQuery.
 func (*Query) GetKind() Kind { return KindQuery }
 
-// nonce [32]
-func (m *Query) appendFields(buffer []byte) []byte { return evidence.AppendDigest(buffer, m.Nonce) }
+// nonce [32] | report digest [32]
+func (m *Query) appendFields(buffer []byte) []byte {
+	return evidence.AppendDigest(evidence.AppendDigest(buffer, m.Nonce), m.ReportDigest)
+}
 
 func (m *Query) readFields(_ *evidence.Roster, _ int, reader *codec.Reader) {
-	m.Nonce = evidence.ReadDigest(reader)
+	m.Nonce, m.ReportDigest = evidence.ReadDigest(reader), evidence.ReadDigest(reader)
 }
 
 // SenderSummary is a Summary with its sender.
@@ -94,6 +99,17 @@ func BuildReport(memberCount int, summarize func(sender int) Summary) Report {
 	return report
 }
 
+// ComputeDigest covers all fields.
+func (r *Report) ComputeDigest() evidence.Digest { return sha256.Sum256(appendReport(nil, r)) }
+
+// member count u32 | heights uvarint | count u32 | locked: sender u16, summary
+func appendReport(buffer []byte, report *Report) []byte {
+	buffer = codec.AppendList(buffer, report.Heights, codec.AppendUvarint)
+	return codec.AppendList(buffer, report.Locked, func(buffer []byte, locked SenderSummary) []byte {
+		return appendSummary(evidence.AppendMember(buffer, locked.Sender), locked.Summary)
+	})
+}
+
 const (
 	processIDBits = 56
 	// MaxProcessID bounds Answer.ProcessID.
@@ -106,19 +122,20 @@ type Answer struct {
 	// ProcessID is random, at most MaxProcessID, and new at each start of the member.
 	ProcessID uint64
 	State     VoterState
+	// Report is zero if it has the ReportDigest of the Query, so that the asker has nothing to merge.
 	Report
 }
 
 // GetKind returns KindAnswer.
 func (*Answer) GetKind() Kind { return KindAnswer }
 
-// nonce [32] | state u8 | process id [7] | member count u32 | heights uvarint | count u32 | locked: sender u16, summary
+// nonce [32] | state u8 | process id [7] | has report u8 | report
 func (m *Answer) appendFields(buffer []byte) []byte {
 	buffer = codec.AppendUint64(evidence.AppendDigest(buffer, m.Nonce), uint64(m.State)<<processIDBits|m.ProcessID)
-	buffer = codec.AppendList(buffer, m.Heights, codec.AppendUvarint)
-	return codec.AppendList(buffer, m.Locked, func(buffer []byte, locked SenderSummary) []byte {
-		return appendSummary(evidence.AppendMember(buffer, locked.Sender), locked.Summary)
-	})
+	if buffer = codec.AppendBool(buffer, m.Heights != nil); m.Heights != nil {
+		buffer = appendReport(buffer, &m.Report)
+	}
+	return buffer
 }
 
 func (m *Answer) readFields(roster *evidence.Roster, _ int, reader *codec.Reader) {
@@ -126,6 +143,9 @@ func (m *Answer) readFields(roster *evidence.Roster, _ int, reader *codec.Reader
 	stateAndID := reader.ReadUint64()
 	if m.State, m.ProcessID = VoterState(stateAndID>>processIDBits), stateAndID&MaxProcessID; m.State > VoterRestored {
 		reader.Failf("voter state is %d, expected at most %d", m.State, VoterRestored)
+	}
+	if !reader.ReadBool() {
+		return
 	}
 	m.Heights = readPerMember(roster, reader, reader.ReadUvarint)
 	previous := -1

@@ -44,8 +44,9 @@ type Rejoin struct {
 	// connectedAt is when a peer last became reachable, and noQuorumAt when this member last lacked a quorum.
 	connectedAt, noQuorumAt time.Duration
 
-	nonce     evidence.Digest
-	queriedAt time.Duration
+	// reportDigest is that of this member's final heights when it drew nonce. It has merged any answer with that report.
+	nonce, reportDigest evidence.Digest
+	queriedAt           time.Duration
 	// answers is indexed by peer. It is nil while no query is open.
 	answers  []*answer
 	requests lockRequests
@@ -142,6 +143,9 @@ func (r *Rejoin) Tick() {
 		queryTime := max(member.Now.Time.Earliest.Add(-member.Timing.MinTimeout), r.wait.getLastExpiry())
 		r.nonce, r.queriedAt, r.nextQueryAt, r.nextRequestAt = wire.BuildQueryNonce(member.GenerateNonce(), queryTime), now, 0, 0
 		r.answers = make([]*answer, member.Roster.GetMemberCount())
+		r.reportDigest = new(wire.BuildReport(len(r.answers), func(sender int) wire.Summary {
+			return wire.Summary{Height: r.ports.GetFinalHeight(sender)}
+		})).ComputeDigest()
 		r.retryDelay = r.drawRetryDelay()
 		r.requests.startQuery(r.nonce)
 		r.guard.startQuery()
@@ -204,7 +208,7 @@ func (r *Rejoin) isAnswerWindowOpen() bool {
 // sendQuery sends the open query, if there is one, to a reachable peer that has not answered it.
 func (r *Rejoin) sendQuery(peer int) {
 	if r.isAnswerWindowOpen() && r.member.IsReachablePeer(peer) && r.answers[peer] == nil {
-		r.member.Send(peer, &wire.Query{Nonce: r.nonce})
+		r.member.Send(peer, &wire.Query{Nonce: r.nonce, ReportDigest: r.reportDigest})
 	}
 }
 

@@ -40,7 +40,7 @@ func NewReporter(member *local.Member, ports ReporterPorts) *Reporter {
 func (r *Reporter) HandleQuery(peer int, query *wire.Query) {
 	if r.canAnswer(query) && r.reportCount < maxReportsPerTick {
 		r.reportCount++
-		r.sendAnswer(peer, query.Nonce, r.buildReport())
+		r.sendAnswer(peer, query, r.buildReport())
 	} else {
 		r.waitingQueries[peer] = query
 	}
@@ -49,13 +49,13 @@ func (r *Reporter) HandleQuery(peer int, query *wire.Query) {
 // Tick answers the waiting queries with the present state, as if the network had delayed them.
 func (r *Reporter) Tick() {
 	r.reportCount = 0
-	var report wire.Report
+	var report digestedReport
 	for _, peer := range slices.Sorted(maps.Keys(r.waitingQueries)) {
 		if query := r.waitingQueries[peer]; r.canAnswer(query) {
 			if report.Heights == nil {
 				report = r.buildReport()
 			}
-			r.sendAnswer(peer, query.Nonce, report)
+			r.sendAnswer(peer, query, report)
 			delete(r.waitingQueries, peer)
 		}
 	}
@@ -69,12 +69,22 @@ func (r *Reporter) canAnswer(query *wire.Query) bool {
 	return r.ports.HasWaited() && now.HasTime && r.ports.GetStartedBy() <= queryTime && queryTime <= now.Time.Earliest
 }
 
-func (r *Reporter) sendAnswer(peer int, nonce evidence.Digest, report wire.Report) {
-	r.member.Send(peer, &wire.Answer{Nonce: nonce, ProcessID: r.member.ProcessID, State: r.member.VoterState, Report: report})
+func (r *Reporter) sendAnswer(peer int, query *wire.Query, report digestedReport) {
+	answer := &wire.Answer{Nonce: query.Nonce, ProcessID: r.member.ProcessID, State: r.member.VoterState}
+	if report.digest != query.ReportDigest {
+		answer.Report = report.Report
+	}
+	r.member.Send(peer, answer)
 }
 
-func (r *Reporter) buildReport() wire.Report {
-	return wire.BuildReport(r.member.Roster.GetMemberCount(), r.ports.Summarize)
+type digestedReport struct {
+	wire.Report
+	digest evidence.Digest
+}
+
+func (r *Reporter) buildReport() digestedReport {
+	report := wire.BuildReport(r.member.Roster.GetMemberCount(), r.ports.Summarize)
+	return digestedReport{Report: report, digest: report.ComputeDigest()}
 }
 
 // HandleLockRequest answers request with the present locks.

@@ -50,6 +50,22 @@ func TestLastQueryIsAnsweredOnceAfterTheWait(t *testing.T) {
 	roletest.RequireEqual(t, "count of read streams", r.summarizeCount, 4)
 }
 
+func TestAnswerOmitsOnlyAReportThatEqualsTheAskers(t *testing.T) {
+	r := newTestedReporter(t, 4)
+	r.tips = []wire.Tip{{Height: 8, Round: 2}}
+	for round, expectedCount := range map[evidence.Time]int{1: 4, 2: 0} {
+		own := wire.BuildReport(4, func(int) wire.Summary { return wire.Summary{Height: 7, Tips: []wire.Tip{{Height: 8, Round: round}}} })
+		r.HandleQuery(roletest.Other, &wire.Query{ReportDigest: own.ComputeDigest()})
+		data := wire.Append(nil, roletest.RequireSent[*wire.Answer](r.Fixture, 1)[0].Message)
+		decoded, err := wire.Decode(r.Roster, roletest.Self, data)
+		answer, isAnswer := decoded.(*wire.Answer)
+		if !isAnswer {
+			t.Fatal(err)
+		}
+		roletest.RequireElements(t, "counts of heights and summaries", []int{len(answer.Heights), len(answer.Locked)}, expectedCount, expectedCount)
+	}
+}
+
 func TestManyQueriesShareOneReport(t *testing.T) {
 	const memberCount = 61
 	r := newTestedReporter(t, memberCount)

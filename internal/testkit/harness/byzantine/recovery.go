@@ -54,7 +54,7 @@ func answerFalsely(m *member) {
 	filterSent(m, func(peer int, answer *wire.Answer) bool {
 		summary := []wire.Summary{{}, {Height: evidence.MaxSequence}, {}, {Tips: []wire.Tip{hugeTip}}}[m.position%4]
 		falsified := *answer
-		falsified.Report = wire.BuildReport(len(answer.Heights), func(int) wire.Summary { return summary })
+		falsified.Report = wire.BuildReport(m.roster.GetMemberCount(), func(int) wire.Summary { return summary })
 		m.sendMessage(&falsified, peer)
 		return false
 	})
