@@ -133,6 +133,10 @@ func (m *Member) StartSurvey(threshold Threshold, ignoredPeers ...int) {
 	for _, peer := range ignoredPeers {
 		m.survey.hasAnswered[peer] = true
 	}
+	isOmitted := func(peer int) bool { return peer == m.self || m.survey.hasAnswered[peer] }
+	if peers := slices.DeleteFunc(m.random.Perm(m.roster.GetMemberCount()), isOmitted); len(peers) > surveySampleSize {
+		m.survey.sample = peers[:surveySampleSize]
+	}
 }
 
 // FinishSurvey ends the survey if it is complete.
@@ -151,14 +155,18 @@ func (m *Member) HandleConnection(peer int) {
 	}
 }
 
+func (m *Member) sendQueries(now time.Duration) {
+	m.survey.retryAt = now + m.roster.Limits.BlockLifetime
+	for peer := range m.roster.Members {
+		m.HandleConnection(peer)
+	}
+}
+
 // Tick does all that depends on time or on view, which is nil unless the member is live. It returns true
-// if the next call should follow within milliseconds. So should one after HandleMessage and Demand.
+// if the next call should follow within milliseconds. So should one after Demand, and after a message for which NeedsTick holds.
 func (m *Member) Tick(now time.Duration, view *View) (isBusy bool) {
 	if m.survey != nil && now >= m.survey.retryAt {
-		m.survey.retryAt = now + m.roster.Limits.BlockLifetime
-		for peer := range m.roster.Members {
-			m.HandleConnection(peer)
-		}
+		m.sendQueries(now)
 	}
 	isAttesting := m.tickAttestations(now, view)
 	if view == nil {
@@ -315,14 +323,16 @@ func (m *Member) handleAnswer(now time.Duration, peer int, reader *codec.Reader)
 	if err := reader.Finish(); err != nil || !m.survey.needsAnswer(peer) {
 		return 0, err
 	}
-	if m.survey.recordAnswer(now, peer, isLarge); !m.survey.isImprovement(checkpoint) {
-		return 0, nil
+	if m.survey.recordAnswer(now, peer, isLarge); m.survey.isImprovement(checkpoint) {
+		if signatureCount, err = m.roster.GetQuorumSize(), m.roster.VerifyCheckpoint(checkpoint); err == nil {
+			m.survey.best, m.survey.bestPeer = checkpoint, peer
+			m.adoptCheckpoint(checkpoint)
+		}
 	}
-	if err = m.roster.VerifyCheckpoint(checkpoint); err == nil {
-		m.survey.best, m.survey.bestPeer = checkpoint, peer
-		m.adoptCheckpoint(checkpoint)
+	if m.survey.tryExtend() {
+		m.sendQueries(now)
 	}
-	return m.roster.GetQuorumSize(), err
+	return signatureCount, err
 }
 
 func (m *Member) sendMessage(peer int, data []byte) {

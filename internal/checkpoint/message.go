@@ -20,6 +20,9 @@ const (
 // IsOwnKind reports whether Member.HandleMessage takes the messages of kind.
 func IsOwnKind(kind uint8) bool { return kindRequest <= kind && kind < endKind }
 
+// NeedsTick is false for the messages of a survey, which Member.HandleMessage completes. A tick reads the heads of all senders.
+func NeedsTick(kind uint8) bool { return kind != kindQuery && kind != kindAnswer }
+
 // Transfer is an immutable message and its destination, which is never this member.
 type Transfer struct {
 	To   int

@@ -1,6 +1,7 @@
 package checkpoint
 
 import (
+	"slices"
 	"time"
 
 	"github.com/hillcrest-clearing/quorate/evidence"
@@ -22,13 +23,19 @@ type Start struct {
 	IsLarge bool
 }
 
-// survey asks all peers for their latest checkpoint, for a member that has no history.
+// surveySampleSize is the number of peers that a survey asks until one has an offer. At a group's first start none has.
+// If the faulty ones are two thirds of a random sample, the member only fetches a history that it could have skipped.
+const surveySampleSize = 64
+
+// survey asks the peers for their latest checkpoint, for a member that has no history.
 // A faulty peer can offer an old one, none, or one of a history that a restore of the group has lost.
 type survey struct {
 	roster    *evidence.Roster
 	threshold Threshold
 	// hasAnswered is indexed by member.
-	hasAnswered             []bool
+	hasAnswered []bool
+	// sample is nil once all peers are asked.
+	sample                  []int
 	answerCount, largeCount int
 	// best is the latest verified answer, or nil. bestPeer has sent it.
 	best     *evidence.Checkpoint
@@ -38,7 +45,18 @@ type survey struct {
 }
 
 // needsAnswer reports whether the survey waits for peer. s may be nil.
-func (s *survey) needsAnswer(peer int) bool { return s != nil && !s.hasAnswered[peer] }
+func (s *survey) needsAnswer(peer int) bool {
+	return s != nil && !s.hasAnswered[peer] && (s.sample == nil || slices.Contains(s.sample, peer))
+}
+
+// tryExtend ends the sample once a peer has an offer, and reports whether the other peers must now be asked.
+func (s *survey) tryExtend() bool {
+	isDue := s.sample != nil && (s.largeCount > 0 || s.best != nil)
+	if isDue {
+		s.sample = nil
+	}
+	return isDue
+}
 
 // isImprovement reports whether checkpoint, which may be nil, would replace s.best.
 func (s *survey) isImprovement(checkpoint *evidence.Checkpoint) bool {
@@ -54,10 +72,14 @@ func (s *survey) recordAnswer(now time.Duration, peer int, isLarge bool) {
 	}
 }
 
-// isComplete is true with the answers of a quorum. A member that reaches fewer peers
+// isComplete is true with the answers of a quorum, or of two thirds of the sample. A member that reaches fewer peers
 // must still catch up from them, so it also has a timeout.
 func (s *survey) isComplete(now time.Duration) bool {
-	return s.answerCount >= s.roster.GetQuorumSize()-1 || s.answerCount > 0 && now >= s.firstAnswerAt+s.roster.Limits.BlockLifetime
+	requiredCount := s.roster.GetQuorumSize() - 1
+	if s.sample != nil {
+		requiredCount = 2 * surveySampleSize / 3
+	}
+	return s.answerCount >= requiredCount || s.answerCount > 0 && now >= s.firstAnswerAt+s.roster.Limits.BlockLifetime
 }
 
 func (s *survey) getResult() Start {

@@ -30,3 +30,22 @@ func TestSurveyIgnoresCheckpointWithDistantLatest(t *testing.T) {
 		}
 	}
 }
+
+func TestSurveyAsksASampleUntilAPeerHasAnOffer(t *testing.T) {
+	const memberCount = 200
+	group := testroster.NewGroup(memberCount)
+	for isLarge, expectedCount := range map[bool]int{false: surveySampleSize, true: memberCount - 1} {
+		asker, askedPeers := NewMember(group.Roster, 3, group.NodeKeys[3], [32]byte{}, nil), map[int]bool{}
+		asker.StartSurvey(Threshold{})
+		asker.Tick(0, nil)
+		for queries := asker.TakeOutput().Transfers; len(queries) > 0; queries = append(queries[1:], asker.TakeOutput().Transfers...) {
+			askedPeers[queries[0].To] = true
+			if _, err := asker.HandleMessage(0, queries[0].To, encodeAnswer(isLarge, nil)); err != nil {
+				t.Fatal(err)
+			}
+		}
+		if result, isComplete := asker.FinishSurvey(0); !isComplete || result.IsLarge != isLarge || len(askedPeers) != expectedCount {
+			t.Errorf("survey of %d peers gives %+v, %t, expected %d peers and IsLarge %t", len(askedPeers), result, isComplete, expectedCount, isLarge)
+		}
+	}
+}

@@ -85,7 +85,9 @@ func (d *checkpointDriver) handleMessage(peer int, data []byte) (err error) {
 	d.node.inboxes.updateBudgets(func(budgets *admission.Controller, now time.Duration) {
 		budgets.ChargeMessage(now, peer, wire.Kind(data[0]), len(data), work)
 	})
-	wait.SendSignal(d.signal)
+	if checkpoint.NeedsTick(data[0]) {
+		wait.SendSignal(d.signal)
+	}
 	return err
 }
 
