@@ -135,6 +135,8 @@ func (b *testBackend) WaitUntilComplete(ctx context.Context) (evidence.Time, err
 	return b.GetCompleteThrough(ctx)
 }
 
+func (*testBackend) WaitForPoll(context.Context) bool { return false }
+
 func (b *testBackend) GetPeers() (peers []transport.PeerStatus) {
 	b.updateState(func() { peers = append(peers, b.peers...) })
 	return peers

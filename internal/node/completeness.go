@@ -11,7 +11,7 @@ import (
 )
 
 // GetCompleteThrough returns a time by which the store has whatever any honest node had delivered, or why the node
-// is not live. The time is at most twice the maximal lag old. Only a group that polls a sample must wait for that.
+// is not live. The time is at most twice the maximal lag old.
 func (n *Node) GetCompleteThrough(ctx context.Context) (evidence.Time, error) {
 	now, hasTime := n.timekeeper.GetInterval()
 	return n.waitForCompleteness(ctx, now.Latest.Add(-2*broadcast.ComputeMaxLag(n.roster)), hasTime)
@@ -25,6 +25,17 @@ func (n *Node) WaitUntilComplete(ctx context.Context) (evidence.Time, error) {
 		now, err = n.timekeeper.ConfirmTime(ctx)
 	}
 	return n.waitForCompleteness(ctx, now.Interval.Latest, err == nil)
+}
+
+// WaitForPoll reports whether a poll that follows the call confirms the node before ctx ends. It sends nothing, and trusts no clock.
+// It returns false at once in a small group, whose poll also counts announcements by their times.
+func (n *Node) WaitForPoll(ctx context.Context) bool {
+	const checksPerMaxLag = 50
+	maxLag := broadcast.ComputeMaxLag(n.roster)
+	required := n.counter.Read() + maxLag
+	return n.roster.IsLargeGroup() && wait.ForCondition(ctx, maxLag/checksPerMaxLag, func() bool {
+		return time.Duration(n.driver.currentUntil.Load()) > required
+	})
 }
 
 func (n *Node) waitForCompleteness(ctx context.Context, required evidence.Time, hasTime bool) (evidence.Time, error) {
