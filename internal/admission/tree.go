@@ -19,6 +19,8 @@ const (
 	// A block and a certificate in each cycle fit the former.
 	relayCostFactor, otherCostFactor = 4, 8
 	relayForwardingBurst             = 2 * time.Second
+	// replyByteCost pays for the tags of a bundle.
+	replyByteCost = 16 * time.Nanosecond
 )
 
 // AdmitArrival takes the results of package dissemination for data of peer, and reports whether the driver forwards it.
@@ -32,9 +34,19 @@ func (c *Controller) AdmitArrival(now time.Duration, peer int, data []byte, arri
 	} else {
 		c.ChargeMessage(now, peer, wire.Kind(data[0]), len(data), Work{IsInvalid: err != nil})
 	}
+	if wire.Kind(data[0]) == dissemination.KindBundle {
+		c.chargeControl(now, peer, time.Duration(len(data))*replyByteCost)
+	}
 	// The data of a reference lacks the message.
 	return arrival != nil && len(arrival.Children) > 0 &&
 		c.admitForwarding(now, arrival.Root, wire.Kind(arrival.Message[0]), max(len(data), len(arrival.Message)), messageCost)
+}
+
+// RefundReplies takes the authentic replies of a bundle of collector. Each member pays for its own vote.
+func (c *Controller) RefundReplies(now time.Duration, collector int, replies []dissemination.Reply) {
+	for _, reply := range replies {
+		c.chargeControl(now, collector, -time.Duration(dissemination.ReplyOverhead+len(reply.Vote))*(replyByteCost+receivedByteCost))
+	}
 }
 
 // AdmitShard takes the result of dispersal.Code.ParseShard for data of peer, which is nil after an error.

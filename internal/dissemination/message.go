@@ -16,6 +16,7 @@ const (
 	KindReceipt
 	kindKeyShare
 	kindRefusal
+	KindBundle
 )
 
 // IsOwnKind reports whether ParseMessage takes the messages of kind.
@@ -134,6 +135,7 @@ type Incoming struct {
 	digest   evidence.Digest
 	envelope *Envelope
 	receipt  receipt
+	bundle   *Bundle
 	// refusedRoot is the member whose envelopes the peer asks not to get from this one.
 	refusedRoot int
 }
@@ -159,6 +161,13 @@ func ParseMessage(roster *evidence.Roster, peer int, data []byte) (Incoming, err
 			message.digest = envelope.computeDigest(sha256.Sum256(envelope.Message))
 		}
 		return message, nil
+	case KindBundle:
+		bundle, err := DecodeBundle(roster, data)
+		if err != nil {
+			return Incoming{}, fmt.Errorf("decode bundle: %w", err)
+		}
+		message.bundle = bundle
+		return message, nil
 	case KindReceipt:
 		message.receipt = receipt{sequence: reader.ReadUint64(), holdTime: evidence.ReadCounter(reader), source: roster.ReadMember(reader)}
 	case kindKeyShare:
@@ -166,7 +175,7 @@ func ParseMessage(roster *evidence.Roster, peer int, data []byte) (Incoming, err
 	case kindRefusal:
 		message.refusedRoot = roster.ReadMember(reader)
 	default:
-		reader.Failf("kind is unknown, expected %d to %d", KindEnvelope, kindRefusal)
+		reader.Failf("kind is unknown, expected %d to %d", KindEnvelope, KindBundle)
 	}
 	if err := reader.Finish(); err != nil {
 		return Incoming{}, fmt.Errorf("decode message of kind %d: %w", message.kind, err)

@@ -22,16 +22,19 @@ type peer struct {
 	window   replayWindow
 	// len(deferred) < maxDeferredCount between calls.
 	deferred []deferredReceipt
-	refusals refusals
+	// sentReplies are this member's last ones for the peer that have gone to a collector. replyWindow has those of the peer.
+	sentReplies []Reply
+	replyWindow replayWindow
+	refusals    refusals
 }
 
 // maxDeferredCount makes a member that does not vote confirm all the same.
 const maxDeferredCount = 8
 
 type deferredReceipt struct {
-	sequence  uint64
-	arrivedAt time.Duration
-	source    int
+	sequence          uint64
+	arrivedAt         time.Duration
+	source, collector int
 }
 
 func (p *peer) hasDeferred(sequence uint64) bool {
@@ -53,7 +56,7 @@ func (p *peer) setPeerShare(share evidence.Digest, isOwnFirst bool) {
 		key = slices.Concat(p.ownShare[:], share[:])
 	}
 	if !bytes.Equal(key, p.key) {
-		p.key, p.window, p.deferred = key, replayWindow{}, nil
+		p.key, p.window, p.deferred, p.sentReplies = key, replayWindow{}, nil, nil
 	}
 }
 

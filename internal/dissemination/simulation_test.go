@@ -77,6 +77,9 @@ type host struct {
 	timerAt, idleAt time.Duration
 	lastArrivals    []time.Duration
 	copyCount       int
+	// countedNumber is that of the last block for which the root has counted this member's vote.
+	countedNumber int
+	receivedCount int
 	// blockCounts is indexed by receiver.
 	blockCounts      []int
 	hasBlockByNumber map[int]bool
@@ -97,6 +100,10 @@ func newSimulation(t *testing.T, memberCount int, seed uint64) *simulation {
 	}
 	for member := root + 1; member < memberCount; member++ {
 		s.connectToRoot(member)
+		for peer := root + 1; peer < memberCount; peer++ {
+			// Only the root has a tree, so the other pairs need no key.
+			s.hosts[member].tree.peers[peer].isReachable = peer != member
+		}
 	}
 	s.runFor(time.Second)
 	return s
@@ -193,6 +200,7 @@ func (s *simulation) sendMessage(from, to int, data []byte) {
 	h.idleAt = max(h.idleAt, s.now) + sendTime + time.Duration(len(data))*s.byteTime
 	delay += minDelay + time.Duration(s.random.ExpFloat64()*float64(s.meanJitter))
 	h.lastArrivals[to] = max(h.lastArrivals[to], h.idleAt+delay)
+	s.hosts[to].receivedCount++
 	s.schedule(h.lastArrivals[to], func() { s.receiveMessage(from, to, data) })
 }
 
@@ -200,8 +208,9 @@ func (s *simulation) receiveMessage(from, to int, data []byte) {
 	h := s.hosts[to]
 	switch kind := wire.Kind(data[0]); kind {
 	case wire.KindVote:
-		if int(binary.BigEndian.Uint32(data[1:])) == s.blockCount && !s.isFaulty(from) {
-			s.voteCount++
+		number := int(binary.BigEndian.Uint32(data[1:]))
+		if number == s.blockCount && !s.isFaulty(from) && s.hosts[from].countedNumber != number {
+			s.voteCount, s.hosts[from].countedNumber = s.voteCount+1, number
 		}
 	case wire.KindBlock:
 		s.receiveBlock(to, data)
@@ -209,6 +218,9 @@ func (s *simulation) receiveMessage(from, to int, data []byte) {
 		arrival, err := handleData(s.roster, h.tree, s.now, from, data)
 		if err != nil && !s.isFaulty(from) {
 			s.t.Fatalf("member %d sends an invalid message: %v", from, err)
+		}
+		for _, reply := range h.tree.TakeReplies() {
+			s.receiveMessage(reply.Member, to, reply.Vote)
 		}
 		if arrival != nil {
 			if !arrival.DefersReceipt {
@@ -238,9 +250,8 @@ func (s *simulation) receiveBlock(member int, block []byte) {
 	}
 	h.hasBlockByNumber[number] = true
 	s.schedule(s.now+voteTime+s.drawDuration(voteTime), func() {
-		h.tree.SendReceipts(s.now, root)
+		h.tree.SendVote(s.now, root, append([]byte{byte(wire.KindVote)}, block[1:5]...))
 		s.applyEffects(member)
-		s.sendMessage(member, root, append([]byte{byte(wire.KindVote)}, block[1:5]...))
 	})
 }
 

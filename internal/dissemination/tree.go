@@ -49,6 +49,10 @@ type Tree struct {
 	forwarded      messageCache
 	shards         shardQueue
 	transfers      []Transfer
+	// usesCollectors is false in a small group, where the further hop of a vote costs more than the relay's packets.
+	usesCollectors bool
+	collector      collector
+	replies        []Reply
 }
 
 // NewTree returns the state of member self, with no reachable peer. Peers must not be able to predict seed.
@@ -57,6 +61,8 @@ func NewTree(roster *evidence.Roster, self int, seed [32]byte) *Tree {
 	tree := &Tree{self: self, shape: shape, random: random, sequence: random.Uint64() >> 1, shards: newShardQueue(roster)}
 	tree.topology = newTopology(roster.GetMemberCount(), self, shape, random)
 	tree.repairer = newRepairer(roster, tree.topology)
+	tree.usesCollectors = roster.IsLargeGroup()
+	tree.collector = collector{memberCount: roster.GetMemberCount(), collections: map[int][]*collection{}}
 	for range roster.Members {
 		tree.peers = append(tree.peers, newPeer(random))
 	}
@@ -89,7 +95,7 @@ func (t *Tree) Broadcast(now time.Duration, message []byte) {
 		t.sequence++
 		started := &flight{sequence: t.sequence, message: message, digest: sha256.Sum256(message), sentAt: now}
 		started.defersReceipts = wire.Kind(message[0]) == wire.KindBlock &&
-			(!t.topology.takeChange() || !t.promptReceipts.TryCharge(now, promptReceiptCost, promptReceiptBurst))
+			(t.usesCollectors || !t.topology.takeChange() || !t.promptReceipts.TryCharge(now, promptReceiptCost, promptReceiptBurst))
 		started.mayStall = wire.Kind(message[0]) == wire.KindBlock && t.repairer.byteTime == 0
 		t.repairer.addFlight(started)
 		t.sendBranches(started, branches)
@@ -143,6 +149,8 @@ func (t *Tree) HandleMessage(now time.Duration, message Incoming) *Arrival {
 			arrival.Children = slices.DeleteFunc(arrival.Children, hasRefused)
 		}
 		return arrival
+	case KindBundle:
+		t.replies = t.handleBundle(now, peer, message.bundle)
 	case kindRefusal:
 		t.peers[peer].refusals.recordRefusal(now, message.refusedRoot)
 	case KindReceipt:
@@ -161,6 +169,9 @@ func (t *Tree) HandleMessage(now time.Duration, message Incoming) *Arrival {
 func (t *Tree) handleEnvelope(now time.Duration, message Incoming) *Arrival {
 	envelope := message.envelope
 	root, isDirect := &t.peers[envelope.Root], message.peer == envelope.Root
+	if isDirect && envelope.DefersReceipt && t.usesCollectors && len(envelope.Routes) > 0 {
+		t.collector.awaitReplies(now, envelope)
+	}
 	if isDirect && envelope.isReference() {
 		return t.resolveReference(envelope)
 	}
@@ -170,16 +181,22 @@ func (t *Tree) handleEnvelope(now time.Duration, message Incoming) *Arrival {
 	if !isDirect && !root.window.isUnused(envelope.Sequence) {
 		// This is a repair for a member whose vote is late. Its receipt prevents the next.
 		if !envelope.DefersReceipt && root.hasDeferred(envelope.Sequence) {
-			t.SendReceipts(now, envelope.Root)
+			t.sendReceipts(now, envelope.Root)
+		} else if !envelope.DefersReceipt {
+			t.repeatReply(envelope.Root, envelope.Sequence, message.peer)
 		}
 		return nil
 	}
 	arrival := &Arrival{Envelope: envelope, Children: envelope.ListChildren(t.self), data: message.data}
 	if arrival.IsNew = root.window.markUsed(envelope.Sequence); arrival.IsNew {
-		root.deferred = append(root.deferred, deferredReceipt{sequence: envelope.Sequence, arrivedAt: now, source: message.peer})
+		root.deferred = append(root.deferred, deferredReceipt{
+			sequence: envelope.Sequence, arrivedAt: now, source: message.peer, collector: t.findCollector(envelope, t.self),
+		})
+	} else {
+		t.repeatReply(envelope.Root, envelope.Sequence, message.peer)
 	}
 	if !envelope.DefersReceipt || !arrival.IsNew || len(root.deferred) == maxDeferredCount {
-		t.SendReceipts(now, envelope.Root)
+		t.sendReceipts(now, envelope.Root)
 	}
 	return arrival
 }
@@ -203,14 +220,6 @@ func (t *Tree) Forward(arrival *Arrival) {
 	}
 }
 
-// SendReceipts sends the receipts that wait for a vote. The driver calls it right before it sends root one.
-func (t *Tree) SendReceipts(now time.Duration, root int) {
-	for _, receipt := range t.peers[root].deferred {
-		t.queueTransfer(root, EncodeReceipt(receipt.sequence, now-receipt.arrivedAt, receipt.source))
-	}
-	t.peers[root].deferred = t.peers[root].deferred[:0]
-}
-
 // ComputeStallTime returns the time that the copies of a block may take on slow links, before shards replace them.
 func ComputeStallTime(roster *evidence.Roster) time.Duration { return roster.Limits.BlockLifetime / 8 }
 
@@ -218,6 +227,7 @@ func ComputeStallTime(roster *evidence.Roster) time.Duration { return roster.Lim
 // were under way when the links became slow, and have not reached a quorum. The driver sends those again, in shards.
 func (t *Tree) HandleTimer(now time.Duration) (stalledBlocks [][]byte) {
 	t.releaseShards(now)
+	t.collector.sendBundles(now, t.queueTransfer)
 	for _, tracked := range t.repairer.flights {
 		if now >= t.repairer.getStallTime(tracked) {
 			// A later measurement shows a backlog in which shards would only delay the root's time messages.
@@ -245,7 +255,7 @@ func (t *Tree) RetireBlocks() {
 
 // GetDeadline returns when HandleTimer is due.
 func (t *Tree) GetDeadline() time.Duration {
-	return min(t.repairer.getDeadline(), t.shards.getDeadline())
+	return min(t.repairer.getDeadline(), t.shards.getDeadline(), t.collector.getDeadline())
 }
 
 // GetRepairCount returns the number of copies and references that this member has sent as repairs.
@@ -256,6 +266,13 @@ func (t *Tree) TakeTransfers() []Transfer {
 	transfers := t.transfers
 	t.transfers = nil
 	return transfers
+}
+
+// TakeReplies follows HandleMessage. The driver handles each Vote, which aliases the input of ParseMessage, as if Member had sent it.
+func (t *Tree) TakeReplies() []Reply {
+	replies := t.replies
+	t.replies = nil
+	return replies
 }
 
 func (t *Tree) queueTransfer(to int, data []byte) {

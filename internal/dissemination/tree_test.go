@@ -18,6 +18,11 @@ func combineFaults(envelopeFault, receiptFault fault) fault {
 			return envelopeFault(s, from, to, data)
 		case kind == KindReceipt:
 			return receiptFault(s, from, to, data)
+		case kind == KindBundle && to != root:
+			// A faulty member does not vote, so only the receipt of its reply matters.
+			bundle, _ := DecodeBundle(s.roster, data)
+			s.sendMessage(from, root, bundle.Replies[0].EncodeReceipt())
+			return nil, 0
 		}
 		return data, 0
 	}
@@ -69,7 +74,20 @@ func dropUnwatched(s *simulation, _, _ int, data []byte) ([]byte, time.Duration)
 	return data, 0
 }
 
+// affectBundles applies bundleFault to the votes that a faulty member has collected. It forwards every envelope in time.
+func affectBundles(bundleFault fault) fault {
+	return func(s *simulation, from, to int, data []byte) ([]byte, time.Duration) {
+		if wire.Kind(data[0]) == KindBundle && to == root {
+			return bundleFault(s, from, to, data)
+		}
+		return data, 0
+	}
+}
+
 var faults = map[string]fault{
+	"drop bundles":                 affectBundles(dropMessage),
+	"delay bundles":                affectBundles(delayMessage),
+	"corrupt bundles":              affectBundles(corruptMessage),
 	"drop":                         combineFaults(dropMessage, passMessage),
 	"drop, with no receipts":       combineFaults(dropMessage, dropMessage),
 	"delay":                        combineFaults(delayMessage, passMessage),

@@ -70,8 +70,7 @@ func (n *Node) sendMessage(to int, message wire.Message, buffer []byte) []byte {
 			}
 		}
 	case path == admission.WithReceipts:
-		n.tree.applyInput(func(tree *dissemination.Tree, now time.Duration) { tree.SendReceipts(now, to) })
-		n.send(to, buffer)
+		n.tree.applyInput(func(tree *dissemination.Tree, now time.Duration) { tree.SendVote(now, to, buffer) })
 	case message.GetKind() == wire.KindHeads:
 		// One packet is then the pair's announcement, lag poll, ping and heartbeat.
 		n.network.SendTogether(to, func() {

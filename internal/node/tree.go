@@ -66,15 +66,22 @@ func (d *treeDriver) getRepairCount() (count uint64) {
 // handleMessage forwards an envelope before it verifies the message in it, so that all members verify at once.
 func (d *treeDriver) handleMessage(peer int, data []byte) error {
 	message, err := dissemination.ParseMessage(d.node.roster, peer, data)
-	var arrival *dissemination.Arrival
+	var (
+		arrival *dissemination.Arrival
+		replies []dissemination.Reply
+	)
 	d.applyInput(func(tree *dissemination.Tree, now time.Duration) {
-		arrival = tree.HandleMessage(now, message)
+		arrival, replies = tree.HandleMessage(now, message), tree.TakeReplies()
 		if queryBudgets(d.node.inboxes, func(budgets *admission.Controller, now time.Duration) bool {
+			defer budgets.RefundReplies(now, peer, replies)
 			return budgets.AdmitArrival(now, peer, data, arrival, err)
 		}) && d.node.disperser.mayForward(arrival) {
 			tree.Forward(arrival)
 		}
 	})
+	for _, reply := range replies {
+		d.node.inboxes.logInvalidMessage(reply.Member, d.node.handle(reply.Member, reply.Vote))
+	}
 	if arrival == nil || !arrival.IsNew {
 		return err
 	}

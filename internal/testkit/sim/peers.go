@@ -2,6 +2,7 @@ package sim
 
 import (
 	"bytes"
+	"slices"
 	"time"
 
 	"github.com/hillcrest-clearing/quorate/internal/admission"
@@ -53,8 +54,7 @@ func (l *peerLayer) admitOutgoing(to int, message wire.Message) (isDirect bool) 
 	data := wire.Append(nil, message)
 	l.budgets.RecordSent(l.readCounter(), to, message, len(data))
 	if path == admission.WithReceipts {
-		l.tree.SendReceipts(l.readCounter(), to)
-		l.flushTransfers()
+		return l.sendVote(to, data)
 	}
 	if path != admission.ThroughTree || l.liar != nil {
 		return true
@@ -65,6 +65,24 @@ func (l *peerLayer) admitOutgoing(to int, message wire.Message) (isDirect bool) 
 		l.flushTransfers()
 	}
 	return false
+}
+
+// sendVote reports whether the vote remains to be sent directly. That of a liar does, and only its receipts take the tree's path.
+func (l *peerLayer) sendVote(relay int, vote []byte) (isDirect bool) {
+	l.tree.SendVote(l.readCounter(), relay, vote)
+	for _, transfer := range l.tree.TakeTransfers() {
+		switch kind := wire.Kind(transfer.Data[0]); {
+		case kind == wire.KindVote:
+			isDirect = true
+		case kind == dissemination.KindBundle && l.liar != nil:
+			bundle, _ := dissemination.DecodeBundle(l.roster, transfer.Data)
+			l.sendData(l.host, relay, bundle.Replies[0].EncodeReceipt())
+			isDirect = true
+		default:
+			l.sendTransfer(transfer)
+		}
+	}
+	return isDirect
 }
 
 func (l *peerLayer) flushTransfers() {
@@ -82,7 +100,7 @@ func (l *peerLayer) sendTransfer(transfer dissemination.Transfer) {
 	if l.interceptsTransfer != nil && l.interceptsTransfer(l.host, transfer, func() { send(data) }) {
 		return
 	}
-	isCopy := wire.Kind(data[0]) == dissemination.KindEnvelope || wire.Kind(data[0]) == dispersal.KindShard
+	isCopy := slices.Contains([]wire.Kind{dissemination.KindEnvelope, dissemination.KindBundle, dispersal.KindShard}, wire.Kind(data[0]))
 	if l.liar == nil || !l.liar.victims.containsIndex(transfer.To) || !isCopy {
 		send(data)
 		return
@@ -148,6 +166,11 @@ func (l *peerLayer) handleData(peer int, data []byte) {
 			!l.code.ReplacesCopies(arrival, l.links.GetMeasuredByteTime()) {
 			l.tree.Forward(arrival)
 			l.forwardedCount++
+		}
+		replies := l.tree.TakeReplies()
+		l.budgets.RefundReplies(now, peer, replies)
+		for _, reply := range replies {
+			l.handleData(reply.Member, reply.Vote)
 		}
 		if l.flushTransfers(); arrival != nil && arrival.IsNew {
 			if l.observeArrival != nil {

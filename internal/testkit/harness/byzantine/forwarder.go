@@ -21,6 +21,16 @@ func (m *member) decodeEnvelope(data []byte) *dissemination.Envelope {
 	return envelope
 }
 
+// decodeOwnReply returns a nil reply unless data takes the member's own vote to a collector.
+func (m *member) decodeOwnReply(data []byte) (root int, reply *dissemination.Reply) {
+	if wire.Kind(data[0]) == dissemination.KindBundle {
+		if bundle, err := dissemination.DecodeBundle(m.roster, data); err == nil && bundle.Replies[0].Member == m.self {
+			return bundle.Root, &bundle.Replies[0]
+		}
+	}
+	return 0, nil
+}
+
 // sendOwnEnvelope sends an envelope of which the member is the root. Unless usesForwarders, it gives
 // each recipient the message directly and once, so that the member's filters decide what each gets.
 func (m *member) sendOwnEnvelope(peer int, envelope *dissemination.Envelope, data []byte) {
@@ -127,15 +137,16 @@ func corruptEnvelopes(m *member) {
 	})
 }
 
-// dropReceipts makes the member's parents look faulty, and draws repairs.
+// dropReceipts makes the member's parents look faulty, and draws repairs. It also drops the votes that the member collects.
 func dropReceipts(m *member) {
-	m.outgoing = append(m.outgoing, dropKinds(m.peers, dissemination.KindReceipt))
+	m.outgoing = append(m.outgoing, dropKinds(m.peers, dissemination.KindReceipt, dissemination.KindBundle))
 }
 
 func delayReceipts(m *member) {
 	sendLate := newDelayCycle(m)
 	m.outgoing = append(m.outgoing, func(peer int, data []byte) bool {
-		return wire.Kind(data[0]) != dissemination.KindReceipt || sendLate(peer, data)
+		kind := wire.Kind(data[0])
+		return kind != dissemination.KindReceipt && kind != dissemination.KindBundle || sendLate(peer, data)
 	})
 }
 

@@ -82,6 +82,12 @@ func (m *member) handleOutgoing(peer int, data []byte) {
 		m.sendOwnEnvelope(peer, envelope, data)
 		return
 	}
+	if root, reply := m.decodeOwnReply(data); reply != nil {
+		// The filters decide on the receipt and the vote as in a small group.
+		m.sendFiltered(root, reply.EncodeReceipt())
+		m.sendFiltered(root, reply.Vote)
+		return
+	}
 	if block, isOwnShard := m.joiner.addMessage(peer, data); !isOwnShard || m.usesForwarders {
 		m.sendFiltered(peer, data)
 	} else if block != nil {
