@@ -16,7 +16,7 @@ func isReply(kind wire.Kind) bool {
 // Path is how a message of the engine leaves.
 type Path int
 
-// The paths. WithReceipts is Direct after dissemination.Tree.SendReceipts, and ThroughTree stands for its Broadcast.
+// The paths. WithReceipts stands for dissemination.Tree.SendVote, and ThroughTree for its Broadcast.
 const (
 	Direct Path = iota
 	WithReceipts

@@ -32,7 +32,7 @@ func (t *Tree) sendReceipts(now time.Duration, root int) {
 	t.peers[root].deferred = t.peers[root].deferred[:0]
 }
 
-// repeatReply follows a repair, from source, of a block whose reply has gone to a collector. It tells the root that the first route has failed.
+// repeatReply follows a repair, from source, of a block whose reply has gone to a collector. The root counts that route as failed.
 func (t *Tree) repeatReply(root int, sequence uint64, source int) {
 	peer := &t.peers[root]
 	if index := slices.IndexFunc(peer.sentReplies, func(reply Reply) bool { return reply.Sequence == sequence }); index >= 0 {
