@@ -16,15 +16,17 @@ type earlyVotes struct {
 	mutex sync.Mutex
 	// received has at most one vote of each voter, in order of arrival.
 	received []evidence.Vote
-	// verified has the block's digest and the valid votes, in order of voter. It is replaced and never changed.
+	// verified has the block's digest and valid votes, in order of voter. It is replaced and never changed.
 	verified *evidence.Certificate
+	// unmerged are the valid votes that verified lacks.
+	unmerged []evidence.Vote
 }
 
 // ExpectVotes takes the digest of each block that this member sends.
 func (v *Verifier) ExpectVotes(blockDigest evidence.Digest) {
 	v.early.mutex.Lock()
 	defer v.early.mutex.Unlock()
-	v.early.received, v.early.verified = nil, &evidence.Certificate{BlockDigest: blockDigest}
+	v.early.received, v.early.unmerged, v.early.verified = nil, nil, &evidence.Certificate{BlockDigest: blockDigest}
 }
 
 // VerifyVoteEarly may verify vote and earlier ones. It checks fewer than a quorum of signatures for each call of ExpectVotes.
@@ -61,9 +63,7 @@ func (e *earlyVotes) recordValidity(blockDigest evidence.Digest, votes []evidenc
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	if e.verified.BlockDigest == blockDigest {
-		votes = slices.Concat(e.verified.Votes, votes)
-		slices.SortFunc(votes, func(a, b evidence.Vote) int { return a.Voter - b.Voter })
-		e.verified = &evidence.Certificate{BlockDigest: blockDigest, Votes: votes}
+		e.unmerged = append(e.unmerged, votes...)
 	}
 }
 
@@ -71,5 +71,10 @@ func (e *earlyVotes) recordValidity(blockDigest evidence.Digest, votes []evidenc
 func (e *earlyVotes) getVerified() *evidence.Certificate {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
+	if len(e.unmerged) > 0 {
+		votes := slices.Concat(e.verified.Votes, e.unmerged)
+		slices.SortFunc(votes, func(a, b evidence.Vote) int { return a.Voter - b.Voter })
+		e.verified, e.unmerged = &evidence.Certificate{BlockDigest: e.verified.BlockDigest, Votes: votes}, nil
+	}
 	return e.verified
 }
