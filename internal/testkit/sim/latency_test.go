@@ -39,10 +39,7 @@ func TestLatencyOnSeparateMachines(t *testing.T) {
 		g.senders = slices.DeleteFunc(g.senders, func(h *host) bool { return !g.adversary.isHonestSender(h.member) })
 	}
 	rand.New(rand.NewPCG(*firstSeed, 1)).Shuffle(len(g.senders), func(i, j int) { g.senders[i], g.senders[j] = g.senders[j], g.senders[i] })
-	if *largeMemberCount > 0 {
-		// The checker skips faulty members. Its work would take most of the run.
-		g.adversary.faultyMembers = computeComplement(indexSet{})
-	}
+	g.skipsChecks = *largeMemberCount > 0
 	g.startGroup()
 	g.runUntil(time.Minute, func() bool { return !slices.ContainsFunc(g.senders, func(h *host) bool { return !h.isCurrent() }) })
 	g.runFor(3 * time.Second)

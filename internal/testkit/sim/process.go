@@ -143,7 +143,7 @@ func (p *process) flushOutput() {
 		p.advanceOrderBound()
 	}
 	p.timer.setDeadline(p.engine.GetDeadline())
-	if !p.isHonest() {
+	if !p.isHonest() || p.skipsChecks {
 		return
 	}
 	p.checker.checkStreams(p, checkedStreamCount)
@@ -157,7 +157,9 @@ func (p *process) flushOutput() {
 }
 
 func (p *process) sendEnvelope(envelope broadcast.Outgoing) {
-	p.checker.observeMessage(p.host, envelope.Message)
+	if !p.skipsChecks {
+		p.checker.observeMessage(p.host, envelope.Message)
+	}
 	if p.peers != nil && !p.peers.admitOutgoing(envelope.To, envelope.Message) {
 		return
 	}
@@ -207,7 +209,7 @@ func (h *host) storeWrite(write *broadcast.Write) {
 			h.checker.recordLink(link.Link).storers.addIndex(h.member)
 		}
 	}
-	if !h.isHonest() {
+	if !h.isHonest() || h.skipsChecks {
 		h.disk.applyWrite(write, h.getTrueTime())
 		return
 	}

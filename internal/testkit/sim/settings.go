@@ -30,6 +30,8 @@ type settings struct {
 	forcesCollectors bool
 	// hasDeadlines gives some batches of the load a deadline.
 	hasDeadlines bool
+	// skipsChecks is for measurements of the largest groups, in which the checker would take most of the time.
+	skipsChecks bool
 	// defect is zero except in the tests of the checker.
 	defect defect
 }
