@@ -48,8 +48,11 @@ type Rejoin struct {
 	nonce, reportDigest evidence.Digest
 	queriedAt           time.Duration
 	// answers is indexed by peer. It is nil while no query is open.
-	answers  []*answer
-	requests lockRequests
+	answers []*answer
+	// answerCount counts the elements of answers that are not nil. unaskedPeers await the query in this pass.
+	answerCount  int
+	unaskedPeers []int
+	requests     lockRequests
 	// extensionCount counts the queries that had enough answers and too little time to merge them.
 	extensionCount int
 	// retryDelay is the time from the end of the answer window to the next query, if this one gets too few answers.
@@ -126,9 +129,9 @@ func (r *Rejoin) Tick() {
 	if r.IsComplete() || !r.HasWaited() {
 		return
 	}
-	answeredCount, _ := r.countAnswers()
+	r.MergeAnswers()
 	pendingVerdict, _ := r.guard.computeVerdict(r.answers)
-	hasEnough := answeredCount >= member.Roster.GetQuorumSize()-1 &&
+	hasEnough := r.answerCount >= member.Roster.GetQuorumSize()-1 &&
 		(pendingVerdict == verdictVote || pendingVerdict == verdictRecover && !r.hasMergedAll)
 	lifetime := member.Timing.AnswerWindow + r.retryDelay
 	if hasEnough {
@@ -142,7 +145,7 @@ func (r *Rejoin) Tick() {
 		// A peer whose trusted time is less precise would postpone its answer to a query of the present time.
 		queryTime := max(member.Now.Time.Earliest.Add(-member.Timing.MinTimeout), r.wait.getLastExpiry())
 		r.nonce, r.queriedAt, r.nextQueryAt, r.nextRequestAt = wire.BuildQueryNonce(member.GenerateNonce(), queryTime), now, 0, 0
-		r.answers = make([]*answer, member.Roster.GetMemberCount())
+		r.answers, r.answerCount, r.unaskedPeers = make([]*answer, member.Roster.GetMemberCount()), 0, nil
 		r.reportDigest = new(wire.BuildReport(len(r.answers), func(sender int) wire.Summary {
 			return wire.Summary{Height: r.ports.GetFinalHeight(sender)}
 		})).ComputeDigest()
@@ -151,14 +154,11 @@ func (r *Rejoin) Tick() {
 		r.guard.startQuery()
 		r.queryCount++
 	}
-	r.MergeAnswers()
 	// A peer answers as soon as it may, so only a lost message needs a repetition. Each answer postpones that.
-	if now >= r.nextQueryAt {
-		r.nextQueryAt = now + max(member.GetReplyTimeout(), member.Timing.AnswerWindow/2)
-		for peer := range r.answers {
-			r.sendQuery(peer)
-		}
+	if now >= r.nextQueryAt && len(r.unaskedPeers) == 0 {
+		r.unaskedPeers = member.Random.Perm(len(r.answers))
 	}
+	r.sendQueries()
 	if now >= r.nextRequestAt && r.answers != nil {
 		r.nextRequestAt = now + member.GetReplyTimeout()
 		r.requestMissingState()
@@ -189,16 +189,20 @@ func (r *Rejoin) areConnectionsSettled() bool {
 	return member.HasQuorum() && (isQuiet || now-r.noQuorumAt >= 2*member.Timing.AnswerWindow)
 }
 
-func (r *Rejoin) countAnswers() (answeredCount, mergedCount int) {
-	for _, answer := range r.answers {
-		if answer != nil {
-			answeredCount++
-			if answer.isMerged() {
-				mergedCount++
-			}
-		}
+// sendQueries continues the pass. Busy hosts spread it over a quarter of the window, and let an overdue time round go first.
+func (r *Rejoin) sendQueries() {
+	member, count := r.member, len(r.unaskedPeers)
+	if count == 0 || member.IsYieldingToRound() {
+		return
 	}
-	return answeredCount, mergedCount
+	if member.Now.IsHostBusy {
+		count = min(count, 1+int(4*time.Duration(len(r.answers))*member.Timing.TickInterval/member.Timing.AnswerWindow))
+	}
+	for _, peer := range r.unaskedPeers[:count] {
+		r.sendQuery(peer)
+	}
+	r.unaskedPeers = r.unaskedPeers[count:]
+	r.nextQueryAt = member.Now.Counter + max(member.GetReplyTimeout(), member.Timing.AnswerWindow/2)
 }
 
 func (r *Rejoin) isAnswerWindowOpen() bool {
@@ -232,7 +236,10 @@ func (r *Rejoin) HandleAnswer(peer int, message *wire.Answer) {
 	}
 	r.nextQueryAt = max(r.nextQueryAt, r.member.Now.Counter+2*r.member.GetReplyTimeout())
 	r.mergeAnswer(r.answers[peer])
-	r.tryFinish()
+	// tryFinish takes n steps. Tick covers the other counts.
+	if r.answerCount++; r.answerCount == r.member.Roster.GetQuorumSize()-1 || r.answerCount >= r.member.GetReachableCount()-1 {
+		r.tryFinish()
+	}
 }
 
 // HandleLockReply replaces a part of peer's answer by a later state of the same process. Of a reply
@@ -300,13 +307,13 @@ func (r *Rejoin) mergeAnswer(answer *answer) {
 // tryFinish completes the rejoin once q-1 answers are merged and on disk, and the guard needs no others. For slack
 // beyond the fault bound, it first gives the other reachable peers a little more time.
 func (r *Rejoin) tryFinish() {
-	member := r.member
+	member, mergedCount := r.member, 0
 	for peer, answer := range r.answers {
 		if answer != nil && answer.isMerged() {
+			mergedCount++
 			r.guard.sources[peer].recordAnswer(answer.state)
 		}
 	}
-	_, mergedCount := r.countAnswers()
 	if r.answers == nil || mergedCount < member.Roster.GetQuorumSize()-1 {
 		return
 	}
@@ -323,7 +330,7 @@ func (r *Rejoin) tryFinish() {
 		r.finishAt = member.Now.Counter + 2*member.GetReplyTimeout()
 	}
 	if hasAllReachable || member.Now.Counter >= r.finishAt {
-		r.answers, r.requests = nil, newLockRequests(member, r.ports)
+		r.answers, r.answerCount, r.requests = nil, 0, newLockRequests(member, r.ports)
 		r.writes.RunAfterSync(func() { member.VoterState = wire.VoterRejoined })
 	}
 }
