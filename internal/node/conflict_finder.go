@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/hillcrest-clearing/quorate/evidence"
 	"github.com/hillcrest-clearing/quorate/internal/conflict"
 	"github.com/hillcrest-clearing/quorate/internal/history"
 	"github.com/hillcrest-clearing/quorate/internal/timeslice"
@@ -58,12 +59,16 @@ func newConflictFinder(node *Node) *conflictFinder {
 	return created
 }
 
-// visitPeersInTurn calls visit for one reachable peer after another until ctx ends. The period
-// grows with the group, so that a message with one item for each sender takes a constant bandwidth.
-func (n *Node) visitPeersInTurn(ctx context.Context, visit func(peer int)) {
+// computeVisitPeriod grows with the group, so that a message with one item for each sender takes a constant bandwidth.
+func computeVisitPeriod(roster *evidence.Roster) time.Duration {
 	const minPeriod, periodPerMember = 100 * time.Millisecond, 4 * time.Millisecond
+	return max(minPeriod, time.Duration(roster.GetMemberCount())*periodPerMember)
+}
+
+// visitPeersInTurn calls visit for one reachable peer after another until ctx ends.
+func (n *Node) visitPeersInTurn(ctx context.Context, visit func(peer int)) {
 	rotation := rand.Perm(n.roster.GetMemberCount())
-	for index := 0; wait.ForPeriod(ctx, max(minPeriod, time.Duration(len(rotation))*periodPerMember)); index++ {
+	for index := 0; wait.ForPeriod(ctx, computeVisitPeriod(n.roster)); index++ {
 		if peer := rotation[index%len(rotation)]; n.network.IsReachable(peer) {
 			visit(peer)
 		}
@@ -83,16 +88,20 @@ func (f *conflictFinder) runQueries(ctx context.Context) {
 			lastIndexes[peer] = (lastIndexes[peer] + 1) % len(f.epochs)
 			epoch := f.epochs[lastIndexes[peer]]
 			if query := epoch.BuildQuery(peer); query != nil {
-				f.sendQuery(peer, epoch, query)
+				f.sendQuery(peer, epoch, encodeConflictQuery(epoch, query))
 				break
 			}
 		}
 	})
 }
 
-func (f *conflictFinder) sendQuery(peer int, epoch *epochConflicts, query []conflict.Claim) {
+func encodeConflictQuery(epoch *epochConflicts, query []conflict.Claim) []byte {
+	return conflict.AppendMessage(encodeBackfillPrefix(epoch.Part), conflict.KindQuery, query)
+}
+
+func (f *conflictFinder) sendQuery(peer int, epoch *epochConflicts, message []byte) {
 	epoch.isAsked[peer].Store(true)
-	f.node.send(peer, conflict.AppendMessage(encodeBackfillPrefix(epoch.Part), conflict.KindQuery, query))
+	f.node.send(peer, message)
 }
 
 // recordReplies records and visits the queued replies, and updates the conflicts. It returns false if ctx has ended.

@@ -28,8 +28,9 @@ type firstComparison struct {
 }
 
 type firstQuery struct {
-	epoch  *epochConflicts
-	claims []conflict.Claim
+	epoch *epochConflicts
+	// message is the encoded query, which has 42 bytes for each sender.
+	message []byte
 	// hasReplied and resendAt are indexed by peer.
 	hasReplied []bool
 	resendAt   []time.Duration
@@ -43,7 +44,7 @@ func newFirstComparison(finder *conflictFinder) *firstComparison {
 	}
 	for _, epoch := range finder.epochs {
 		if claims, count := epoch.BuildQuery(node.self), node.roster.GetMemberCount(); claims != nil {
-			query := &firstQuery{epoch: epoch, claims: claims, hasReplied: make([]bool, count), resendAt: make([]time.Duration, count)}
+			query := &firstQuery{epoch: epoch, message: encodeConflictQuery(epoch, claims), hasReplied: make([]bool, count), resendAt: make([]time.Duration, count)}
 			created.queries = append(created.queries, query)
 		}
 	}
@@ -89,8 +90,8 @@ func (c *firstComparison) sendQueries(now time.Duration) (reachableCount int) {
 		reachableCount++
 		index := slices.IndexFunc(c.queries, func(query *firstQuery) bool { return !query.hasReplied[peer] })
 		if index >= 0 && now >= c.queries[index].resendAt[peer] {
-			c.queries[index].resendAt[peer] = now + firstComparisonTimeout/3
-			c.finder.sendQuery(peer, c.queries[index].epoch, c.queries[index].claims)
+			c.queries[index].resendAt[peer] = now + max(firstComparisonTimeout/3, computeVisitPeriod(node.roster))
+			c.finder.sendQuery(peer, c.queries[index].epoch, c.queries[index].message)
 		}
 	}
 	return reachableCount
