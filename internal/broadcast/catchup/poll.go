@@ -146,7 +146,7 @@ func (p *Poll) HandleAnnouncement(peer int, announcement *wire.Heads) {
 func (p *Poll) recordHeights(poll *peerPoll, getPeerHeight func(sender int) uint64) {
 	earlier := poll.heights
 	poll.heights, poll.isLocked = p.listLockedHeights(poll.latest.lockedBy), false
-	poll.repeatAt = p.member.Now.Counter + getRepeatInterval(p.member.Roster)
+	poll.repeatAt = p.member.Now.Counter + p.getRepeatDelay()
 	for sender, height := range poll.heights {
 		if poll.heights[sender] = max(height, getPeerHeight(sender)); earlier != nil {
 			poll.heights[sender] = min(poll.heights[sender], earlier[sender])
@@ -275,6 +275,12 @@ func (p *Poll) sendLatestRequest(peer int) {
 	p.member.Send(peer, &wire.ProgressRequest{Nonce: p.computeNonce(poll), LockedBy: poll.latest.lockedBy})
 }
 
+// getRepeatDelay allows for the steps of a delivery on a host like this one. A repetition helps only against an outranked lock.
+func (p *Poll) getRepeatDelay() time.Duration {
+	const stepCount = 16
+	return max(getRepeatInterval(p.member.Roster), min(stepCount*p.member.Load.GetHostDelay(), ComputeMaxLag(p.member.Roster)/2))
+}
+
 // repeatRequests asks again the peers whose replies the disk has not reached for some time. It leaves demands half of their rate.
 func (p *Poll) repeatRequests() {
 	now, burst := p.member.Now.Counter, time.Duration(len(p.peers))*demandInterval
@@ -284,7 +290,7 @@ func (p *Poll) repeatRequests() {
 			if !p.demandRate.TryCharge(now, 2*demandInterval, burst) {
 				return
 			}
-			poll.repeatAt, p.nextRepeatIndex = now+getRepeatInterval(p.member.Roster), index+1
+			poll.repeatAt, p.nextRepeatIndex = now+p.getRepeatDelay(), index+1
 			p.sendLatestRequest(p.order[index])
 		}
 	}

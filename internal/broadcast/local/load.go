@@ -30,4 +30,6 @@ func (l *Load) DecayAtTick() {
 func (l *Load) DecayAtWrite() { l.SyncTime -= l.SyncTime / 8 }
 
 // GetByteTime returns the measured time in which this member's links carry one byte, or 0.
-func (m *Member) GetByteTime() time.Duration { return computeByteTime(max(m.SpreadTime, m.Load.LinkDelay)) }
+func (m *Member) GetByteTime() time.Duration {
+	return computeByteTime(max(m.SpreadTime, m.Load.LinkDelay))
+}
