@@ -1,6 +1,6 @@
 # F223: a restored group does not resume if its newest backup has skipped bulletins
 
-**Open.** The group still needs its operators. The status now says so, and a procedure keeps what the backups have.
+**Replaced** by [holes in a chain](holes-in-a-chain.md), which also says what remains. The rest of this entry describes the state before that.
 
 **Found by** a model-run tester. Three members restored old backups, and the fourth a later one from a start at a checkpoint. No backup had the bulletins in between.
 No node was ready after 90 s, and `awaiting_backups` told the operators to start a node that was running.

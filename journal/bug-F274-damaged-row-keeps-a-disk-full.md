@@ -18,3 +18,6 @@ It keeps all certificates and opening digests, since the stamp and the sender of
 **Open.** The disk stays full if the row belongs to the oldest local period or to a copied link of the first cut, or if the old links are so small that each block has a certificate. The operator must free space for the rebuild.
 `TestRetentionFreesAFullDiskWithADamagedRowInItsOldestPeriod` shows it. The scan cannot replace the row there: a record can be left from a discarded delivery order, so only the row
 shows that a file has the delivered link. A complete fix needs a rebuild in memory, which was not attempted.
+
+**Second fix.** On a full disk, the node derives each damaged row in memory from its record, if the index lists that link at the same ordinal. That excludes a record of a discarded order.
+Writing the row in place was tried first, and needs space on a copy-on-write file system. The test above now passes. A link that has lost its record or index entry too still keeps the disk full.

@@ -1,6 +1,6 @@
 # F328: a restored group does not resume if only a damaged backup has a bulletin
 
-**Partly fixed.** The procedure of [F223](bug-F223-newest-backup-with-a-gap.md) now keeps the bulletins above the damage. The group still needs its operators.
+**Replaced** by [holes in a chain](holes-in-a-chain.md), which also says what remains. The rest of this entry describes the state before that.
 
 **Found by** a model-run tester. Three members backed up after sequence 5, and the fourth after sequence 30. One byte of sequence 10 was inverted in that backup.
 No node was ready after the restore. "Keep both sides of the gap" changed nothing, and "Give up the later side" discarded the intact sequences 11 to 30.

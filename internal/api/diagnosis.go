@@ -149,7 +149,7 @@ func (d *diagnoser) diagnoseStorage() {
 	if d.state.broadcast.Storage.IsHistoryUnavailable {
 		d.addError("history_unavailable", "This node lacks bulletins that no member has supplied for a minute.",
 			"Start a member that has them, or restore data_dir and archive_dir from a backup. The node goes on asking. "+
-				"If no copy exists, a restore of the whole group declares them lost. If they follow a gap, empty data_dir.")
+				"If no copy exists, a restore of the whole group declares them lost.")
 	}
 	if stats.RetentionError != nil {
 		d.addError(

@@ -160,9 +160,6 @@ func (n *Node) CheckPeerNames() error {
 			return n.newUnknownMemberError("restore_without", name)
 		}
 	}
-	if n.RestoreFrom != "" && !n.isKnownMember(n.RestoreFrom) {
-		return n.newUnknownMemberError("restore_from", n.RestoreFrom)
-	}
 	return nil
 }
 

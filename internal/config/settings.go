@@ -30,8 +30,6 @@ type Settings struct {
 	FetchesHistory bool
 	// RestoreWithout has the names of the members for whose backups a restored group does not wait.
 	RestoreWithout []string
-	// RestoreFrom is empty, or the name of the member at whose first links the stores of an empty node start.
-	RestoreFrom string
 
 	// Follow has URL=TOKEN_FILE items, and is empty for a member's node. StandbyFor is empty or a member's name.
 	Follow                   []string
@@ -87,8 +85,7 @@ func (s *Settings) bindNodeFlags(flags *pflag.FlagSet) {
 	flags.BoolVar(&s.FetchesHistory, "fetch-history", true, "after a start from a checkpoint, fetch the older bulletins in the background")
 	flags.StringArrayVar(&s.RestoreWithout, "restore-without", nil,
 		"after the loss of most disks, do not wait for the backup of `MEMBER`: what only it has is lost (repeatable)")
-	flags.StringVar(&s.RestoreFrom, "restore-from", "",
-		"after a gap between backups, an empty node skips only the bulletins that `MEMBER` has skipped")
+	flags.String("restore-from", "", "ignored: a restored group passes a gap between its backups without naming a `MEMBER`")
 
 	flags.StringArrayVar(&s.Follow, "follow", nil, "`URL=TOKEN_FILE`: run without a key, as a follower of that node (repeatable)")
 	bindPath(flags, &s.FollowCAFile, "follow-ca-file", "", "PEM `file` of the certificates to trust for follow (default: the host's)")

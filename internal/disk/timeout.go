@@ -87,7 +87,7 @@ func callWithin[T any](ctx context.Context, f *TimeoutFS, kind callKind, path st
 			f.countAbandoned(kind, -1)
 		}()
 	}
-	return result, fmt.Errorf("%s: the file system has not answered a call within %s", path, f.timeout)
+	return result, &fs.PathError{Op: "access", Path: path, Err: fmt.Errorf("the file system has not answered a call within %s", f.timeout)}
 }
 
 func callWithTimeout[T any](f *TimeoutFS, kind callKind, path string, call func() (T, error)) (T, error) {

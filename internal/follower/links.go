@@ -75,22 +75,8 @@ func (f *Follower) recoverStores() (err error) {
 	return nil
 }
 
-// fetchClosedLinks does one fetch for a closed part. An empty store starts above the links that a recovery has declared lost.
+// fetchClosedLinks does one fetch for a closed part.
 func (f *Follower) fetchClosedLinks(current *session, part *history.Part) (err error) {
-	if point := f.history.GetClosingStart(part); point.SkippedHeights != nil && part.Store.IsEmpty() {
-		search := history.NewAnchorSearch(point)
-		for slices.Min(search.ListHeights()) != linkorder.SkipSender {
-			links, err := current.fetchLinks(current.ctx, part.File.Roster, search.ListHeights())
-			if err != nil {
-				return err
-			}
-			search.AddReply(links)
-		}
-		if _, err = point.StartStore(search.Anchors); err == nil {
-			_, err = part.DeliverStoredLinks()
-		}
-		return wrapStorageError(err)
-	}
 	var links []evidence.Delivery
 	if heights := part.ListMissingHeights(linkorder.SkipSender); slices.Min(heights) != linkorder.SkipSender {
 		if links, err = current.fetchLinks(current.ctx, part.File.Roster, heights); err != nil {

@@ -1,14 +1,11 @@
 package history
 
 import (
-	"cmp"
-
 	"github.com/hillcrest-clearing/quorate/evidence"
 	"github.com/hillcrest-clearing/quorate/internal/linkorder"
 )
 
-// AnchorSearch finds each sender's link at a start point. For a point with SkippedHeights, whose links
-// no peer may have, it finds a short chain above them that is proven to be delivered.
+// AnchorSearch finds each sender's link at a start point.
 type AnchorSearch struct {
 	point   *StartPoint
 	Anchors []evidence.Delivery
@@ -25,9 +22,7 @@ func NewAnchorSearch(point *StartPoint) *AnchorSearch {
 func (s *AnchorSearch) ListHeights() []uint64 {
 	heights := make([]uint64, len(s.point.Heights))
 	for sender, height := range s.point.Heights {
-		if heights[sender] = linkorder.SkipSender; !s.isFound[sender] && s.point.SkippedHeights != nil {
-			heights[sender] = cmp.Or(s.point.SkippedHeights[sender], linkorder.SkipSender)
-		} else if !s.isFound[sender] && height > 0 {
+		if heights[sender] = linkorder.SkipSender; !s.isFound[sender] && height > 0 {
 			heights[sender] = height - 1
 		}
 	}
@@ -36,18 +31,9 @@ func (s *AnchorSearch) ListHeights() []uint64 {
 
 // AddReply takes the verified reply to a fetch of ListHeights.
 func (s *AnchorSearch) AddReply(reply []evidence.Delivery) {
-	part, heights := s.point.Part, s.ListHeights()
-	chains := make([][]evidence.Delivery, len(heights))
 	for _, link := range reply {
-		sender, height := link.Ready.Sender, link.Ready.Height
-		if heights[sender] == linkorder.SkipSender || height-1-uint64(len(chains[sender])) != heights[sender] {
-			continue
-		}
-		// Above the point, a ready certificate proves no delivery, and a closed epoch has no link.
-		chains[sender] = append(chains[sender], link)
-		isDelivered := height <= s.point.Heights[sender] || !part.IsClosed() && part.File.Roster.IsConfirmed(link)
-		if s.point.SkippedHeights == nil || link.Certificate != nil && isDelivered {
-			s.Anchors, heights[sender], s.isFound[sender] = append(s.Anchors, chains[sender]...), linkorder.SkipSender, true
+		if sender := link.Ready.Sender; !s.isFound[sender] && link.Ready.Height == s.point.Heights[sender] {
+			s.Anchors, s.isFound[sender] = append(s.Anchors, link), true
 		}
 	}
 }

@@ -5,6 +5,7 @@ import (
 
 	"github.com/hillcrest-clearing/quorate/evidence"
 	"github.com/hillcrest-clearing/quorate/internal/broadcast/chain"
+	"github.com/hillcrest-clearing/quorate/internal/store"
 )
 
 // closedChain extends one sender's delivered chain towards the head that a closing names. A ready certificate
@@ -25,10 +26,10 @@ func (c *closedChain) getTip() evidence.Head {
 }
 
 // addLink ignores link unless it has the next height. If it contradicts the pending links or the closing, all of them are discarded.
-func (c *closedChain) addLink(link evidence.Delivery) {
+func (c *closedChain) addLink(link evidence.Delivery, stored *store.Store) {
 	switch tip, ready := c.getTip(), link.Ready; {
-	case ready.Height != tip.Height+1 || ready.Height > c.end.Height:
-	case link.Extends(tip) && (ready.Height < c.end.Height || ready.Digest == c.end.Digest):
+	case ready.Height != stored.SkipHoles(ready.Sender, tip.Height)+1 || ready.Height > c.end.Height:
+	case stored.CanFollow(tip, link) && (ready.Height < c.end.Height || ready.Digest == c.end.Digest):
 		c.pending = append(c.pending, link)
 	default:
 		c.pending = nil

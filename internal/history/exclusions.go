@@ -3,7 +3,6 @@ package history
 import (
 	"context"
 	"fmt"
-	"math"
 	"slices"
 
 	"github.com/hillcrest-clearing/quorate/evidence"
@@ -35,12 +34,14 @@ func (p *Part) findExclusions(heads []evidence.Head) map[string]exclusion {
 	return exclusions
 }
 
-// continuesFrom reports whether the store's link of member above end is known to follow end.
+// continuesFrom reports whether the store's link of member at end, or the one above it, shows that its chain has end.
 func (p *Part) continuesFrom(member int, end evidence.Position) bool {
-	heights := slices.Repeat([]uint64{math.MaxUint64}, p.File.Roster.GetMemberCount())
-	heights[member] = end.Height
-	links, err := p.Store.ReadDeliveries(heights, 1)
-	return err == nil && len(links) > 0 && links[0].Ready.Predecessor == end.Digest
+	reader := p.Store.NewLinkReader()
+	if above, err := reader.ReadLink(context.Background(), member, end.Height+1); err == nil {
+		return above.Ready.Predecessor == end.Digest
+	}
+	last, err := reader.ReadLink(context.Background(), member, end.Height)
+	return end.Height == 0 || err == nil && last.Ready.Digest == end.Digest
 }
 
 // updateExclusions logs each new one, and returns all.

@@ -74,7 +74,7 @@ func (p *Part) ListMissingHeights(none uint64) (heights []uint64) {
 	for member, closed := range p.listChains() {
 		height := uint64(linkorder.SkipSender)
 		if closed.head.Height < closed.end.Height {
-			height = closed.getTip().Height
+			height = p.Store.SkipHoles(member, closed.getTip().Height)
 		}
 		if height = p.held.GetFetchHeight(member, height); height == linkorder.SkipSender {
 			height = none
@@ -113,7 +113,9 @@ func (p *Part) NeedsLinks() bool { return !p.Store.IsFinished() }
 func (p *Part) DeliverLinks(certified []evidence.Delivery) ([]evidence.Delivery, error) {
 	deliveries, isOmission := p.orderLinks(certified)
 	// The ready certificates below a closing's head would hide its release time.
-	releasetime.InheritConfirmations(p.File.Roster, deliveries)
+	if !p.Store.CrossesHole(deliveries) { // No confirmation covers a link below a hole.
+		releasetime.InheritConfirmations(p.File.Roster, deliveries)
+	}
 	if len(deliveries) > 0 {
 		if err := p.Store.CommitFetchedLinks(deliveries, isOmission); err != nil {
 			return nil, err
@@ -131,7 +133,7 @@ func (p *Part) orderLinks(certified []evidence.Delivery) (links []evidence.Deliv
 	p.held.RecordRandomReply(certified)
 	for _, link := range certified {
 		if !p.held.IsFull(link.Ready.Sender) {
-			chains[link.Ready.Sender].addLink(link)
+			chains[link.Ready.Sender].addLink(link, p.Store)
 		}
 	}
 	pending, closing := make([][]evidence.Delivery, len(chains)), p.end.Load().closing
@@ -160,7 +162,7 @@ func (p *Part) listHeldHeads(ends []evidence.Position) []evidence.Head {
 		if len(links) == 0 {
 			continue
 		}
-		if heads[member] = links[len(links)-1].GetHead(); !links[0].Extends(head) || heads[member].Height > ends[member].Height {
+		if heads[member] = links[len(links)-1].GetHead(); !p.Store.CanFollow(head, links[0]) || heads[member].Height > ends[member].Height {
 			p.held = linkorder.NewQueue(len(heads))
 			return p.Store.GetHeads()
 		}
@@ -175,7 +177,7 @@ func (p *Part) listChains() []closedChain {
 	chains := make([]closedChain, len(heads))
 	for member, head := range heads {
 		chains[member] = closedChain{head: head, end: ends[member]}
-		if pending != nil && len((*pending)[member]) > 0 && (*pending)[member][0].Extends(head) {
+		if pending != nil && len((*pending)[member]) > 0 && p.Store.CanFollow(head, (*pending)[member][0]) {
 			chains[member].pending = slices.Clone((*pending)[member])
 		}
 	}

@@ -67,22 +67,6 @@ func (p *Part) addUndeclaredGaps(end *partEnd) {
 // GetRetainedHeads returns the last link of each member that the group keeps of a closed part.
 func (p *Part) GetRetainedHeads() []evidence.Position { return p.end.Load().heads }
 
-// ListLostHeights returns, for each member of a closed part, the greatest lost height below its retained head, or 0.
-// It returns nil if no member has one.
-func (p *Part) ListLostHeights() []uint64 {
-	end := p.end.Load()
-	heights := make([]uint64, len(end.heads))
-	for _, loss := range end.losses {
-		if member, _ := p.File.Roster.FindMember(loss.Sender); loss.LastHeight < end.heads[member].Height {
-			heights[member] = max(heights[member], loss.LastHeight)
-		}
-	}
-	if slices.Max(heights) == 0 {
-		return nil
-	}
-	return heights
-}
-
 func (p *Part) listInnerGaps() []*Gap {
 	if end := p.end.Load(); end != nil {
 		return end.innerGaps

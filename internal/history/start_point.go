@@ -13,18 +13,14 @@ type StartPoint struct {
 	Heights []uint64
 	// Latest is a time by which every link up to Heights was stamped, unless a restored group has reused them.
 	Latest evidence.Time
-	// IsOffered is true for a peer's checkpoint, which another one can replace, and false for a closing.
-	IsOffered bool
-	// SkippedHeights is nil unless the store must skip exactly these links of each member.
-	SkippedHeights []uint64
 }
 
-// GetClosingStart returns the end of a closed part. It skips exactly the lost links below the retained heads, if there are any.
+// GetClosingStart returns the end of a closed part.
 func (h *History) GetClosingStart(part *Part) *StartPoint {
 	closing := h.ListParts()[part.File.Roster.Epoch].File.PreviousClosing
 	// The closing's votes confirm its heads, and a verified closing certifies each of its entries.
 	stamp, _ := part.File.Roster.ComputeStamp(closing.Certificate, closing.Certificate.Entries[0])
-	point := &StartPoint{Part: part, Latest: stamp.Latest, SkippedHeights: part.ListLostHeights()}
+	point := &StartPoint{Part: part, Latest: stamp.Latest}
 	for _, head := range part.GetRetainedHeads() {
 		point.Heights = append(point.Heights, head.Height)
 	}
@@ -41,11 +37,5 @@ func (p *StartPoint) StartStore(anchors []evidence.Delivery) (store.State, error
 		}
 	}
 	// A stamp's latest is at most that of an honest vote, and so ahead of that vote's instant by less than its width.
-	if latest = latest.Add(roster.Limits.MaxStampWidth); p.SkippedHeights != nil {
-		if err := p.Part.Store.BeginCatchUp(); err != nil {
-			return store.State{}, err
-		}
-		return p.Part.Store.StartAt(anchors, latest)
-	}
-	return p.Part.Store.StartAbove(anchors, latest)
+	return p.Part.Store.StartAbove(anchors, latest.Add(roster.Limits.MaxStampWidth))
 }

@@ -50,14 +50,10 @@ func (n *Node) maySkipLinks(part *history.Part) bool {
 func (n *Node) recoverStore(ctx context.Context) (store.State, error) {
 	state, err := n.store.Recover()
 	part := n.history.ListParts()[n.roster.Epoch-1]
-	source, hasSource := n.findRestoreSource(part)
-	if err != nil || !hasSource && !n.maySkipLinks(part) {
+	if err != nil || !n.maySkipLinks(part) {
 		return state, err
 	}
 	n.driver.hasStorageFailed.Store(false)
-	if hasSource {
-		return n.recoverAtSource(ctx, part, source, state)
-	}
 	threshold := checkpoint.Threshold{
 		BulletinCount: n.computeMinStartCount(part),
 		HistoryBytes:  min(n.settings.CatchUpLimit, math.MaxUint64/limitBytesPerBulletin) * limitBytesPerBulletin,
@@ -69,7 +65,7 @@ func (n *Node) recoverStore(ctx context.Context) (store.State, error) {
 		if offer.Checkpoint == nil {
 			return state, ctx.Err()
 		}
-		point := history.StartPoint{Part: part, Latest: offer.Checkpoint.Latest, IsOffered: true}
+		point := history.StartPoint{Part: part, Latest: offer.Checkpoint.Latest}
 		for _, length := range offer.Checkpoint.Lengths {
 			point.Heights = append(point.Heights, length.Height)
 		}
@@ -100,12 +96,8 @@ func (d *checkpointDriver) surveyPeers(ctx context.Context, threshold checkpoint
 }
 
 // findClosingStart returns the end of a closed part if it may skip links and its history is long, and otherwise nil.
-// A store can pass lost links only by starting right above them, so that point takes precedence.
 func (n *Node) findClosingStart(part *history.Part) *history.StartPoint {
 	point, count := n.history.GetClosingStart(part), uint64(0)
-	if point.SkippedHeights != nil && part.Store.IsEmpty() {
-		return point
-	}
 	for _, head := range part.GetRetainedHeads() {
 		count += head.LastSequence
 	}
@@ -113,31 +105,28 @@ func (n *Node) findClosingStart(part *history.Part) *history.StartPoint {
 	if !isLong || !n.maySkipLinks(part) {
 		return nil
 	}
+	n.logStartPoint(point)
 	return point
 }
 
-// fetchAnchors returns the result of an history.AnchorSearch.
-// It fails only if ctx ends, or if no peer serves a fetch for an offered point.
+func (n *Node) logStartPoint(point *history.StartPoint) {
+	n.logger.Info("the history is longer than catch_up_limit: the node starts from a checkpoint",
+		"epoch", point.Part.File.Roster.Epoch, "checkpoint", point.Latest.String(), "fetch_history", n.settings.FetchesHistory)
+}
+
+// fetchAnchors returns the result of an history.AnchorSearch. It fails if ctx ends, or no peer serves a fetch.
 func (n *Node) fetchAnchors(ctx context.Context, point *history.StartPoint) (anchors []evidence.Delivery, err error) {
-	roster := point.Part.File.Roster
-	if point.SkippedHeights == nil {
-		n.logger.Info("the history is longer than catch_up_limit: the node starts from a checkpoint",
-			"epoch", roster.Epoch, "checkpoint", point.Latest.String(), "fetch_history", n.settings.FetchesHistory)
-	}
+	n.logStartPoint(point)
 	search := history.NewAnchorSearch(point)
 	for slices.Min(search.ListHeights()) != wire.SkipSender {
-		switch reply, err := n.backfiller.fetchLinks(ctx, point.Part, &wire.Fetch{Heights: search.ListHeights()}); {
-		case ctx.Err() != nil:
+		reply, err := n.backfiller.fetchLinks(ctx, point.Part, &wire.Fetch{Heights: search.ListHeights()})
+		if ctx.Err() != nil {
 			return nil, ctx.Err()
-		case err != nil:
+		} else if err != nil {
 			n.logger.Warn("the node waits for a peer that has the links from which it starts", "error", err)
-			if point.IsOffered {
-				return nil, err
-			}
-			n.historyWatch.recordFetch(err, n.counter.Read())
-		default:
-			search.AddReply(reply)
+			return nil, err
 		}
+		search.AddReply(reply)
 	}
 	return search.Anchors, nil
 }

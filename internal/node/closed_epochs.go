@@ -1,19 +1,13 @@
 package node
 
 import (
-	"context"
 	"log/slog"
-	"math/rand/v2"
-	"slices"
 	"sync"
 
 	"github.com/hillcrest-clearing/quorate/evidence"
 	"github.com/hillcrest-clearing/quorate/internal/history"
 	"github.com/hillcrest-clearing/quorate/internal/nodeerror"
 	"github.com/hillcrest-clearing/quorate/internal/publish"
-	"github.com/hillcrest-clearing/quorate/internal/store"
-	"github.com/hillcrest-clearing/quorate/internal/wait"
-	"github.com/hillcrest-clearing/quorate/internal/wire"
 )
 
 // closedEpochs serializes the writes to the stores of closed epochs, and settles the requests that their publishers still have.
@@ -95,7 +89,7 @@ func (c *closedEpochs) finishPublisher(part *history.Part, stopped *publish.Publ
 	delete(c.publishers, part.File.Roster.Epoch)
 }
 
-// recoverFailedStore recovers the store of part. An unfinished one cannot wait for runClosedEpochFetches: that needs
+// recoverFailedStore recovers the store of part. An unfinished one cannot wait for the repair loop: that needs
 // a writable disk, and retention on a full disk needs a recovery after each new cut. deliverLinks logs its own error.
 func (c *closedEpochs) recoverFailedStore(part *history.Part) (err error) {
 	c.mutex.Lock()
@@ -116,61 +110,4 @@ func (c *closedEpochs) startAt(point *history.StartPoint, anchors []evidence.Del
 	c.isRecovered[point.Part] = false
 	_, err := point.StartStore(anchors)
 	return err
-}
-
-// runClosedEpochFetches fetches the missing links of closed epochs, oldest first, and then their damaged ones.
-func (n *Node) runClosedEpochFetches(ctx context.Context) {
-	parts, denials := n.history.ListParts()[:n.roster.Epoch-1], n.newDenialLog()
-	// The first engine follows the survey, which says whether to skip these epochs.
-	wait.ForCondition(ctx, minBackfillTimeout/4, func() bool { return len(parts) == 0 || n.driver.state.Load().generation > 0 })
-	for len(parts) > 0 && ctx.Err() == nil {
-		var hasAdvanced bool
-		if index := slices.IndexFunc(parts, func(part *history.Part) bool { return !part.Store.IsFinished() }); index >= 0 {
-			hasAdvanced = n.fetchMissingLinks(ctx, parts[index], denials)
-		} else {
-			hasAdvanced = n.fetchDamagedLinks(ctx, parts)
-		}
-		if !hasAdvanced {
-			wait.ForDuration(ctx, minBackfillTimeout)
-		}
-	}
-}
-
-func (n *Node) fetchMissingLinks(ctx context.Context, part *history.Part, denials *denialLog) bool {
-	closed := n.service.closed
-	if source, hasSource := n.findRestoreSource(part); hasSource {
-		if !n.startClosedEpochAtSource(ctx, part, source) {
-			return false
-		}
-	} else if point := n.findClosingStart(part); point != nil && !n.startClosedEpoch(ctx, point) {
-		return false
-	}
-	heights := part.ListMissingHeights(wire.SkipSender)
-	if slices.Min(heights) == wire.SkipSender {
-		return closed.deliverLinks(part, nil)
-	}
-	links, err := denials.wrapFetch(part.File.Roster.Epoch, n.newFetchFunc(part))(ctx, heights)
-	deniedSenders := store.ListDeniedSenders(err)
-	part.StopWaiting(deniedSenders)
-	return (err == nil || len(deniedSenders) > 0) && closed.deliverLinks(part, links)
-}
-
-// startClosedEpoch starts the empty store of point's part, and reports whether a fetch may follow.
-func (n *Node) startClosedEpoch(ctx context.Context, point *history.StartPoint) bool {
-	anchors, err := n.fetchAnchors(ctx, point)
-	if err == nil {
-		err = n.service.closed.startAt(point, anchors)
-	}
-	n.service.closed.deliverLinks(point.Part, nil) // It logs a failed disk.
-	return err == nil
-}
-
-func (n *Node) fetchDamagedLinks(ctx context.Context, parts []*history.Part) bool {
-	for _, index := range rand.Perm(len(parts)) {
-		if fetch := buildRepairFetch(parts[index].Store, parts[index].File.Roster); fetch != nil {
-			links, err := n.backfiller.fetchLinks(ctx, parts[index], fetch)
-			return err == nil && n.repairLinks(parts[index].Store, &wire.Supply{Deliveries: links})
-		}
-	}
-	return false
 }

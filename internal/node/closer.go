@@ -217,6 +217,9 @@ func (d *closerDriver) setReadyLocks(links []*evidence.Link) {
 
 // runTick reports whether the closer's state is on disk.
 func (d *closerDriver) runTick() (isStored bool) {
+	if !d.node.driver.isSealed.Load() && !d.node.repairs.HasTriedClosedEpochs() {
+		return true // Only a recovery starts the ticks before the seal.
+	}
 	return d.applyInput(func(closer *epoch.Closer, now epoch.Now) {
 		var chains []epoch.Chain
 		var needsRecovery bool

@@ -29,6 +29,11 @@ func (n *Node) runEngines(ctx context.Context) {
 		} else if errors.Is(err, errForgottenVote) {
 			n.logger.Warn("the node repeats its rejoin", "cause", err)
 			continue
+		} else if hole, isHole := errors.AsType[*holeError](err); isHole {
+			if err := n.store.CommitAcrossHoles(hole.links, true); err != nil { // The next engine reports a failed disk.
+				n.logger.Warn("the links above a hole are not stored", "error", err)
+			}
+			continue
 		}
 		n.store.ReportWriteFailure(err) // ORIGIN can need space on a disk on which the store needs none.
 		if err.Error() != lastMessage {
@@ -84,6 +89,8 @@ func (n *Node) runCommits(ctx context.Context, audit *voteAudit) (err error) {
 			err = ctx.Err()
 		case <-n.driver.writeSignal:
 			err = n.commitWrite(audit)
+		case links := <-n.linksAboveHoles:
+			err = &holeError{links: links}
 		case <-probes.C:
 			if n.counter.Read()-n.writeWatch.endedAt >= probeInterval/2 {
 				err = n.writeWatch.timeWrite(n.counter, n.store.ProbeDisk)

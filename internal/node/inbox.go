@@ -163,10 +163,6 @@ func (i *inboxes) verifyAndStep(peer int, data []byte, work *admission.Work) (er
 	if err := job.Run(); err != nil {
 		return err
 	}
-	if supply, isSupply := work.Message.(*wire.Supply); isSupply && supply.Purpose == wire.PurposeRepair {
-		node.repairer.handleSupply(peer, supply)
-		return nil
-	}
 	if supply, isSupply := work.Message.(*wire.Supply); isSupply {
 		deferred := *work
 		if node.backfiller.deferSupply(peer, supply, func() { i.finishSupply(peer, supply, len(data), deferred) }) {

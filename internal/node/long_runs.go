@@ -30,7 +30,7 @@ type runOffer struct {
 	part  *history.Part
 	fetch *wire.Fetch
 	size  uint64
-	// isBackfill is true for a fetch of the backfiller, and false for one of the engine or the repairer.
+	// isBackfill is true for a fetch of the backfiller, and false for one of the engine.
 	isBackfill bool
 }
 
@@ -165,11 +165,6 @@ func (r *runFetcher) fetchRun(ctx context.Context, peer int, offer runOffer) err
 		return r.node.backfiller.acceptSupply(peer, offer.part, supply)
 	} else if err := r.node.verifier.Prepare(supply).Run(); err != nil {
 		return err
-	}
-	if supply.Purpose == wire.PurposeRepair {
-		r.node.repairer.askedPeer.Store(int64(peer))
-		r.node.repairer.handleSupply(peer, supply)
-		return nil
 	}
 	if r.node.backfiller.mayPrecedeFork() {
 		for _, links := range r.node.backfiller.listCertifiedLinks(supply) {

@@ -22,6 +22,7 @@ import (
 	"github.com/hillcrest-clearing/quorate/internal/history"
 	"github.com/hillcrest-clearing/quorate/internal/pinlog"
 	"github.com/hillcrest-clearing/quorate/internal/publish"
+	"github.com/hillcrest-clearing/quorate/internal/repair"
 	"github.com/hillcrest-clearing/quorate/internal/store"
 	"github.com/hillcrest-clearing/quorate/internal/store/superblock"
 	"github.com/hillcrest-clearing/quorate/internal/timekeeper"
@@ -72,7 +73,7 @@ type Node struct {
 	inboxes     *inboxes
 	publisher   *publish.Publisher
 	supplier    *supplier
-	repairer    *repairer
+	repairs     *repair.Loop
 	checkpoints *checkpointDriver
 	pinLogs     map[uint64]*pinlog.Log
 	tree        *treeDriver
@@ -81,6 +82,8 @@ type Node struct {
 	backfiller  *backfiller
 	successors  *successorFetcher
 	queries     *peerQueries
+	// linksAboveHoles passes the links at which the chains continue to the goroutine that commits.
+	linksAboveHoles chan []evidence.Delivery
 	// isClosed is true once the node is about to be replaced.
 	isClosed *atomic.Bool
 
@@ -114,8 +117,8 @@ func openNode(service *Service, settings *config.Node) (_ *Node, err error) {
 	node.closer = newCloserDriver(node, part)
 	node.backfiller = newBackfiller(node)
 	node.successors = newSuccessorFetcher(node)
-	node.queries = &peerQueries{node: node}
-	node.repairer = newRepairer(node)
+	node.queries = &peerQueries{node: node, supplier: newSupplier(node)}
+	node.repairs, node.linksAboveHoles = node.newRepairLoop(), make(chan []evidence.Delivery, 1)
 	node.checkpoints = newCheckpointDriver(node, settings.NodeKey)
 	node.tree = newTreeDriver(node)
 	node.disperser = newDisperser(node)
@@ -211,9 +214,9 @@ func (n *Node) run(ctx context.Context) error {
 	if !n.settings.IsIdle {
 		group.Go(func() error { return n.timekeeper.Run(ctx) })
 		tasks = append(tasks, n.reportServiceState, n.runEngines, n.driver.runTimer, n.driver.runVerdicts,
-			n.publisher.RunBatching, n.supplier.serveFetches, n.repairer.runRepairs, n.tree.runTimer,
-			n.checkpoints.runTicks, n.runRetention, n.runHistoryFetches, n.runReleaseReviews,
-			n.runFileChecks, n.runScrubs, n.closer.runTicks, n.runClosedEpochFetches, n.backfiller.runTasks,
+			n.publisher.RunBatching, n.supplier.serveFetches, n.repairs.Run, n.tree.runTimer,
+			n.checkpoints.runTicks, n.runRetention, n.runReleaseReviews,
+			n.runFileChecks, n.runScrubs, n.closer.runTicks, n.queries.supplier.serveFetches, n.backfiller.runTasks,
 			n.conflicts.runQueries, n.conflicts.supplier.serveFetches,
 			n.equivocations.runGossip, n.runAddressQueries, n.successors.completeSurvey)
 	}

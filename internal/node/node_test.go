@@ -209,7 +209,7 @@ func TestPublishWaitsForTheRepairOfItsIDLookup(t *testing.T) {
 		_, _ = c.hosts[2].Publish(t.Context(), []evidence.Content{{Body: make([]byte, evidence.MaxBodySize)}})
 		return c.tryDamageArchive(sender, id)
 	})
-	sender.droppedKind.Store(uint32(wire.KindFetch))
+	sender.droppedKind.Store(uint32(KindBackfill))
 	_, err := sender.Publish(t.Context(), buildContents(id))
 	requireError(t, err, nodeerror.ErrStorageUnavailable)
 

@@ -9,6 +9,7 @@ import (
 
 	"github.com/hillcrest-clearing/quorate/internal/admission"
 	"github.com/hillcrest-clearing/quorate/internal/codec"
+	"github.com/hillcrest-clearing/quorate/internal/repair"
 	"github.com/hillcrest-clearing/quorate/internal/wait"
 	"github.com/hillcrest-clearing/quorate/internal/wire"
 )
@@ -17,7 +18,7 @@ import (
 const (
 	kindPeerReply       wire.Kind = 150 // the answer
 	kindHostReportQuery wire.Kind = 151 // The answer is a hostReport.
-	kindStartQuery      wire.Kind = 152 // epoch u64. The answer is Store.GetGapHeight u64, for each member of that epoch.
+	kindPossessionQuery wire.Kind = 152 // See repair.Query.
 	kindAddressQuery    wire.Kind = 153 // See package addressbook.
 	kindUpgradeQuery    wire.Kind = 154 // The answer is a reconfig.UpgradeReport.
 )
@@ -29,8 +30,8 @@ type peerQueries struct {
 	node *Node
 	// pending maps a queryKey to a chan []byte of capacity 1.
 	pending sync.Map
-	// unskippedEpochs has each epoch of which the peer of restore_from has stated that it has skipped no link.
-	unskippedEpochs sync.Map
+	// supplier answers the queries that need the disk.
+	supplier *supplier
 }
 
 type queryKey struct {
@@ -82,7 +83,11 @@ func (q *peerQueries) handleMessage(peer int, data []byte) (err error) {
 	case kindAddressQuery:
 		answer, err = q.node.addresses.BuildAnswer(reader, q.node.network.IsReachable)
 	default:
-		answer, err = q.node.buildStartAnswer(reader)
+		request := possessionRequest{nonce: nonce, isForked: q.node.conflicts.isForked}
+		if request.Query, err = repair.ParseQuery(reader, q.node.history.ListParts()); err == nil {
+			q.supplier.enqueueFetch(peer, request)
+		}
+		return err
 	}
 	if err == nil {
 		q.node.send(peer, encodePeerQuery(kindPeerReply, nonce, answer))

@@ -52,8 +52,8 @@ func TestUnansweredRepairAsksForTheSmallestReply(t *testing.T) {
 	damaged := c.hosts[0]
 	damaged.stop() // It writes the archive.
 	c.requireNoError(damaged.disk.Remove(filepath.Join(damaged.settings.DataDirectory, "archive-000000")))
-	sizeShift := observeSizeShift(damaged, nil, wire.PurposeRepair)
-	damaged.droppedKind.Store(uint32(wire.KindFetch))
+	sizeShift := observeSizeShift(damaged, encodeBackfillPrefix(damaged.history.GetLastPart()), wire.PurposeCatchUp)
+	damaged.droppedKind.Store(uint32(KindBackfill))
 	c.startNode(damaged)
 	c.waitUntil("a repair with the largest size shift", func() bool { return sizeShift.Load() == wire.MaxSizeShift })
 }

@@ -23,8 +23,6 @@ func (n *Node) newFetchFunc(part *history.Part) store.FetchFunc {
 	}
 }
 
-func (n *Node) newDenialLog() *denialLog { return newDenialLog(n.roster, n.network.IsReachable) }
-
 // runMaintenance calls maintain with each part, once a second. It logs an error when it differs from the previous one.
 func (n *Node) runMaintenance(ctx context.Context, failure string, maintain func(*history.Part) error) {
 	parts := n.history.ListParts()[:n.roster.Epoch]
@@ -74,25 +72,4 @@ func (n *Node) runScrubs(ctx context.Context) {
 	for index := 0; wait.ForPeriod(ctx, maintenanceInterval) && n.getBackgroundPacer().waitForTurn(ctx, 2*stepTime); index++ {
 		parts[index%len(parts)].Store.ScrubLinks(stepTime)
 	}
-}
-
-// runHistoryFetches fetches what a start from a checkpoint has skipped. It works only while the node is live, and half of the time.
-func (n *Node) runHistoryFetches(ctx context.Context) {
-	denials := n.newDenialLog()
-	n.runMaintenance(ctx, "the older history is not fetched: the node tries again each second", func(part *history.Part) error {
-		fetch := denials.wrapFetch(part.File.Roster.Epoch, n.newFetchFunc(part))
-		for n.GetHealth().Live && ctx.Err() == nil {
-			if !part.IsClosed() {
-				if err := part.Store.EndCatchUp(); err != nil {
-					return err
-				}
-			}
-			startedAt := n.counter.Read()
-			if isComplete, err := part.Store.FetchOlderLinks(ctx, fetch); isComplete || err != nil {
-				return err
-			}
-			wait.ForDuration(ctx, min(n.counter.Read()-startedAt, maintenanceInterval))
-		}
-		return nil
-	})
 }

@@ -3,7 +3,6 @@ package node
 import (
 	"context"
 	"errors"
-	"fmt"
 	"slices"
 	"testing"
 
@@ -12,8 +11,6 @@ import (
 	"github.com/hillcrest-clearing/quorate/evidence"
 	"github.com/hillcrest-clearing/quorate/internal/disk/disktest"
 	"github.com/hillcrest-clearing/quorate/internal/store"
-	"github.com/hillcrest-clearing/quorate/internal/testkit/knownbug"
-	"github.com/hillcrest-clearing/quorate/internal/wire"
 )
 
 // storeSkippedChain gives the stopped node of h a store that has skipped the links below anchors.
@@ -146,19 +143,10 @@ func TestPartlyFetchedBranchIsComparedWithoutAFetch(t *testing.T) {
 // No member has the links between the two backups.
 func TestGroupContinuesFromANewestBackupWithSkippedLinks(t *testing.T) {
 	t.Parallel()
-	c, links := newClusterWithGap(t)
+	c, _ := newClusterWithGap(t)
 	for _, host := range c.hosts {
-		host.disk = c.cloneAsBackup(host)
+		host.disk, host.settings.FetchesHistory = c.cloneAsBackup(host), true
 		c.startNode(host)
 	}
-	first := c.hosts[0]
-	c.waitUntil("that the first member resumes, or waits for the member with the gap", func() bool {
-		hasAnswer := c.hosts[3].sentCounts[wire.KindAnswer].Load() > int64(len(c.hosts))
-		return first.service.GetNode().GetHealth().CaughtUp || hasAnswer && slices.Equal(first.GetStatus().AwaitedPeers, []int{3})
-	})
-	var violation error
-	if height := first.store.GetHeads()[0].Height; height < uint64(len(links)) {
-		violation = fmt.Errorf("member 0 stays at height %d, expected at least the %d of the newest backup", height, len(links))
-	}
-	knownbug.ExpectFailure(t, "F223", violation)
+	c.requireLosses(c.hosts, 29, evidence.SequenceRange{First: 3, Last: 27})
 }

@@ -3,8 +3,6 @@
 package reconfig
 
 import (
-	"slices"
-
 	"github.com/hillcrest-clearing/quorate/evidence"
 	"github.com/hillcrest-clearing/quorate/internal/history"
 )
@@ -21,6 +19,5 @@ func ListMissingLinks(stored *history.History, isBehind bool) []evidence.Loss {
 			After: head.Position, LastHeight: evidence.MaxSequence, LastSequence: evidence.MaxSequence,
 		})
 	}
-	slices.SortFunc(missing, evidence.CompareLosses)
-	return missing
+	return history.MergeLosses(missing)
 }

@@ -99,13 +99,18 @@ func (a *archive) appendDeliveries(deliveries []evidence.Delivery) {
 	for _, delivery := range deliveries {
 		record, offset := a.encoder.appendLink(recordLink, a.progress.linkCount, delivery)
 		row := a.indexLink(a.memtables[len(a.memtables)-1], record, offset)
-		row.extendHistory(a.progress.history, a.progress.salts)
-		a.rows.appendFrame(a.seed.DeriveSeed(rowsDomain), func(buffer []byte, _ int64) []byte { return appendRow(buffer, &row) })
-		a.progress.linkCount++
-		a.progress.history, a.progress.heads[row.sender] = row.history, delivery.GetHead()
+		a.appendRow(&row)
+		a.progress.heads[row.sender] = delivery.GetHead()
 		a.progress.timeFloor = max(a.progress.timeFloor, delivery.Stamp.Earliest)
 	}
 	a.progress.archiveSize, _ = a.records.getSizes()
+}
+
+// appendRow gives next, the row of the next ordinal, its history and appends it. The caller holds mutex.
+func (a *archive) appendRow(next *row) {
+	next.extendHistory(a.progress.history, a.progress.salts)
+	a.rows.appendFrame(a.seed.DeriveSeed(rowsDomain), func(buffer []byte, _ int64) []byte { return appendRow(buffer, next) })
+	a.progress.linkCount, a.progress.history = a.progress.linkCount+1, next.history
 }
 
 // getProgress returns a copy of the progress.

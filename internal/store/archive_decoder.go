@@ -10,16 +10,26 @@ import (
 )
 
 // readLinkRecord returns the record of row, or reports the link as damaged. records reads a.records.
+// An unreadable link that is declared lost has a record without bulletins.
 func (a *archive) readLinkRecord(records io.ReaderAt, row *row) (*linkRecord, error) {
 	return a.readLinkRecordInto(new([]byte), records, row)
 }
 
 // readLinkRecordInto is readLinkRecord with a result that aliases buffer.
 func (a *archive) readLinkRecordInto(buffer *[]byte, records io.ReaderAt, row *row) (*linkRecord, error) {
+	record, err := a.readStoredRecord(buffer, records, row)
+	if err != nil && errors.Is(err, errDeclaredLost) {
+		return &linkRecord{ordinal: row.ordinal, sender: row.sender, height: row.height}, nil
+	}
+	return record, err
+}
+
+// readStoredRecord is readLinkRecordInto that fails for every unreadable link.
+func (a *archive) readStoredRecord(buffer *[]byte, records io.ReaderAt, row *row) (*linkRecord, error) {
 	switch {
 	case row.ordinal < a.progress.base.linkCount:
 		return readOlder(a, hasOrdinal(row.ordinal), func(older *archive) (*linkRecord, error) {
-			return older.readLinkRecordInto(buffer, older.records, row)
+			return older.readStoredRecord(buffer, older.records, row)
 		})
 	case row.isLost():
 		return nil, a.reportLostRow(row)
@@ -48,14 +58,14 @@ func (a *archive) readLinkRecordInto(buffer *[]byte, records io.ReaderAt, row *r
 // sequences and cursors come from the row, which only a rebuild completes.
 func (a *archive) reportLostRow(row *row) error {
 	cause := errors.New("its row is lost")
-	if !a.isRemoved(row.ordinal) {
+	if !a.isRemoved(row.ordinal) || a.isDeclaredLost(row) {
 		return a.reportLinkDamage(row, cause)
 	}
 	if _, _, err := a.readRemovedLink(row.ordinal, row); err != nil {
 		return err
 	}
 	cause = fmt.Errorf("link at ordinal %d: %w", row.ordinal, cause)
-	if len(a.damage.listLowest()) > 0 { // traceAncestry may need a damaged local link, and each rebuild delays its repair.
+	if a.damage.hasHoles() { // traceAncestry may need a damaged local link, and each rebuild delays its repair.
 		return fmt.Errorf("%w: %w", ErrDamaged, cause)
 	}
 	return a.reportIndexDamage(cause)
@@ -102,7 +112,7 @@ func (a *archive) readDelivery(row *row, cache *readCache) (evidence.Delivery, e
 		}
 		return delivery, err
 	}
-	record, err := a.readLinkRecord(&cache.records, row)
+	record, err := a.readStoredRecord(new([]byte), &cache.records, row)
 	if err != nil {
 		return evidence.Delivery{}, err
 	}

@@ -80,11 +80,11 @@ func (r *archiver) copyNextFile(ctx context.Context, now evidence.Time) (bool, e
 		return false, nil
 	}
 	firstRow, err := readOwnArchive(r, func(a *archive) (*row, error) { return a.readRow(first) })
-	if err != nil || firstRow.isLost() {
+	if err != nil || firstRow.isLost() && !r.store.isDeclaredLost(firstRow) {
 		return false, err
 	}
 	periodEnd := r.store.retention.computePeriodEnd(firstRow.interval.Latest)
-	if min(now, r.findUnreviewedTime(ctx, first, current.unreviewed)) < periodEnd &&
+	if !firstRow.isLost() && min(now, r.findUnreviewedTime(ctx, first, current.unreviewed)) < periodEnd &&
 		!r.hasOutdatedFutureStamp(firstRow, current.linkCount, now) {
 		return false, nil
 	}
@@ -104,7 +104,9 @@ func (r *archiver) copyNextFile(ctx context.Context, now evidence.Time) (bool, e
 		if end, err = r.writeFile(ctx, periodfile.Span{First: first, End: current.linkCount}, files); err != nil {
 			return false, err
 		}
-		isReviewed = !r.hasTakenLink && current.unreviewed.First >= min(end, current.unreviewed.End)
+		// A derived row can locate a record that a review has replaced.
+		isReviewed = !r.hasTakenLink && len(r.store.damage.getDerivedRows()) == 0 &&
+			current.unreviewed.First >= min(end, current.unreviewed.End)
 	}
 	err = r.updateProgress(func(p *removalProgress) {
 		if p.copiedCount = end; !isReviewed {
@@ -121,6 +123,13 @@ func (r *archiver) copyNextFile(ctx context.Context, now evidence.Time) (bool, e
 func (r *archiver) checkFile(ctx context.Context, file periodfile.File) error {
 	if file.Name != "" && file.End > r.writer.archive.getLinkCount() {
 		return fmt.Errorf("%s: %w", r.files.DescribeFile(file), errOtherLinks)
+	} else if file.IsLoss() {
+		return r.visitRows(ctx, file.Span, func(next *row) (bool, error) {
+			if !r.store.isDeclaredLost(next) {
+				return false, fmt.Errorf("%s: %w", r.files.DescribeFile(file), errOtherLinks)
+			}
+			return true, nil
+		})
 	}
 	var rows []row
 	cache := r.writer.archive.newReadCache()
@@ -176,6 +185,13 @@ func (r *archiver) planFile(ctx context.Context, span periodfile.Span) (*periodf
 	source, size, counted, periodEnd := r.newLinkSource(), 0, map[evidence.Digest]bool{}, evidence.Time(math.MaxInt64)
 	runs := newOpenRuns(source)
 	err := r.visitRows(ctx, span, func(row *row) (bool, error) {
+		isAbandoned, err := readOwnArchive(r, func(a *archive) (bool, error) { return a.isAbandoned(row), nil })
+		if isAbandoned && (plan.IsLoss || row.ordinal == span.First) {
+			plan.IsLoss, plan.End = true, row.ordinal+1
+			return true, nil
+		} else if isAbandoned || plan.IsLoss || err != nil {
+			return false, err
+		}
 		// An unreadable link must not keep the previous period from being copied.
 		if row.ordinal > span.First && r.copyCertificates == nil && !row.isLost() && row.interval.Latest >= periodEnd {
 			return false, nil

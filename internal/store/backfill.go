@@ -47,11 +47,11 @@ func (s *Store) FetchOlderLinks(ctx context.Context, fetch FetchFunc) (isComplet
 	}
 	s.proveOlderHeads(fill, &skipped)
 	var fetchError error
-	if heights := fill.listFetchHeights(isFetched); slices.Min(heights) != SkipSender {
+	if heights := s.listFetchHeights(fill, isFetched); slices.Min(heights) != SkipSender {
 		var deliveries []evidence.Delivery
 		if deliveries, fetchError = s.readOrFetchLinks(ctx, heights, fetch); fetchError == nil {
 			deliveries, fetchError = s.removeOtherBranches(deliveries, fill, &skipped)
-			fill.addLinks(deliveries, &skipped, isFetched)
+			fill.addLinks(deliveries, &skipped, isFetched, s.CanFollow)
 		}
 		fill.held.StopWaiting(ListDeniedSenders(fetchError))
 	}
@@ -61,7 +61,7 @@ func (s *Store) FetchOlderLinks(ctx context.Context, fetch FetchFunc) (isComplet
 			return false, err
 		}
 	}
-	if slices.Min(fill.listFetchHeights(isFetched)) != SkipSender {
+	if slices.Min(s.listFetchHeights(fill, isFetched)) != SkipSender {
 		return false, fetchError
 	}
 	older.ReleaseBuffers()
@@ -113,9 +113,9 @@ func (s *Store) recoverFailedWriter() (err error) {
 	return err
 }
 
-func (b *backfill) listFetchHeights(isFetched func(sender int) bool) (heights []uint64) {
+func (s *Store) listFetchHeights(b *backfill, isFetched func(sender int) bool) (heights []uint64) {
 	for sender, head := range b.heads {
-		if !isFetched(sender) {
+		if head.Height = s.SkipHoles(sender, head.Height); !isFetched(sender) {
 			head.Height = SkipSender
 		}
 		heights = append(heights, b.held.GetFetchHeight(sender, head.Height))
@@ -123,10 +123,12 @@ func (b *backfill) listFetchHeights(isFetched func(sender int) bool) (heights []
 	return heights
 }
 
-func (b *backfill) addLinks(deliveries []evidence.Delivery, skipped *base, isFetched func(sender int) bool) {
+func (b *backfill) addLinks(
+	deliveries []evidence.Delivery, skipped *base, isFetched func(sender int) bool, canFollow func(evidence.Head, evidence.Delivery) bool,
+) {
 	b.held.RecordRandomReply(deliveries)
 	for _, delivery := range skipped.dropUnproven(deliveries) {
-		if sender := delivery.Ready.Sender; isFetched(sender) && !b.held.IsFull(sender) && delivery.Extends(b.heads[sender]) {
+		if sender := delivery.Ready.Sender; isFetched(sender) && !b.held.IsFull(sender) && canFollow(b.heads[sender], delivery) {
 			b.held.AddLink(delivery)
 			b.heads[sender] = delivery.GetHead()
 		}

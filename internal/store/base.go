@@ -115,12 +115,12 @@ func (s *Store) startStore(skipped, anchors []evidence.Delivery, latest evidence
 	} else if !s.IsEmpty() || len(dropUncertified(anchors)) < len(anchors) {
 		return State{}, errors.New("start from a checkpoint: the store is not empty, or a chain ends without a certificate")
 	}
-	// A backup can precede the fetch of these links, and a peer with restore_from starts at them.
+	// A backup can precede the fetch of these links, and a restored peer continues its chains at them.
 	if err := s.saveSkippedHeads(skipped); err != nil {
 		return State{}, fmt.Errorf("start from a checkpoint: %w", err)
 	}
 	s.openedState = nil
-	return s.recoverState(func(a *archive) {
+	return s.recoverState(func(a *archive) error {
 		for _, link := range skipped {
 			a.progress.heads[link.Ready.Sender], a.progress.timeFloor = link.GetHead(), max(a.progress.timeFloor, link.Stamp.Earliest)
 		}
@@ -137,6 +137,7 @@ func (s *Store) startStore(skipped, anchors []evidence.Delivery, latest evidence
 		if a.appendDeliveries(anchors); len(anchors) > 0 {
 			a.progress.unsortedEnd = a.progress.linkCount
 		}
+		return nil
 	})
 }
 

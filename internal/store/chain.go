@@ -12,6 +12,8 @@ type headTracker struct {
 	base []evidence.Head
 	// last is indexed by sender. Its link is nil until the sender's head moves.
 	last []evidence.Delivery
+	// allowsHoles lets a chain continue at any greater height after a link with a certificate.
+	allowsHoles bool
 }
 
 func newHeadTracker(heads []evidence.Head) headTracker {
@@ -21,11 +23,11 @@ func newHeadTracker(heads []evidence.Head) headTracker {
 // advanceHead moves the sender's head to delivery, if that is its successor and is complete.
 func (t headTracker) advanceHead(delivery evidence.Delivery) bool {
 	link, sender := delivery.Link, delivery.Ready.Sender
-	head := t.base[sender]
-	if last := t.last[sender].Link; last != nil {
-		head = last.GetHead()
+	head, allowsHole := t.base[sender], t.allowsHoles
+	if last := t.last[sender]; last.Link != nil {
+		head, allowsHole = last.GetHead(), allowsHole && last.Certificate != nil
 	}
-	if !link.Extends(head) || lacksPayload(link) {
+	if isAboveHole := allowsHole && link.Ready.Height-1 > head.Height; !isAboveHole && !link.Extends(head) || lacksPayload(link) {
 		return false
 	}
 	t.last[sender] = delivery
@@ -43,8 +45,8 @@ func (t headTracker) selectSuccessors(deliveries []evidence.Delivery) []evidence
 }
 
 // checkWrites verifies the invariant of Write.Deliveries.
-func (a *archive) checkWrites(heads []evidence.Head, writes []Write) error {
-	t, parentBase := newHeadTracker(heads), a.getParentBase()
+func (a *archive) checkWrites(t headTracker, writes []Write) error {
+	parentBase := a.getParentBase()
 	for _, write := range writes {
 		for _, delivery := range write.Deliveries {
 			if !t.advanceHead(delivery) {

@@ -23,7 +23,7 @@ func (s *Store) CommitAndNotify(writes []Write, onSync func()) error {
 	if err != nil {
 		return err
 	}
-	if err := writer.archive.checkWrites(writer.heads, writes); err != nil {
+	if err := writer.archive.checkWrites(newHeadTracker(writer.heads), writes); err != nil {
 		return fmt.Errorf("commit: %w", err)
 	}
 	writes = writer.addReadyLocks(writes)

@@ -83,8 +83,9 @@ func (w *writer) installRuns(change runChange) error {
 func (w *writer) deleteUnlistedRuns() error {
 	directory := w.archive.directory
 	names, err := directory.listFiles(runPrefix)
+	runs, _ := w.archive.getRuns()
 	for _, name := range names {
-		if !slices.ContainsFunc(w.manifest.runs, func(run index.RunInfo) bool { return formatFileName(runPrefix, run.Number) == name }) {
+		if !slices.ContainsFunc(runs, func(run *index.Run) bool { return formatFileName(runPrefix, run.Number) == name }) {
 			err = errors.Join(err, directory.fs.Remove(directory.getPath(name)))
 		}
 	}

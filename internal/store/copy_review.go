@@ -67,6 +67,9 @@ func (r *archiver) reviewNextCopy(ctx context.Context, improve ImproveFunc) (has
 
 // reviewCopy prepares r for replaceCopy, and reports whether a certificate of file changes, or its runs may exceed a segment.
 func (r *archiver) reviewCopy(ctx context.Context, file periodfile.File, improve ImproveFunc) (isOutdated bool, err error) {
+	if file.IsLoss() {
+		return false, nil
+	}
 	r.copyCertificates = map[evidence.Digest]*evidence.Certificate{}
 	r.fetch = func(context.Context, []uint64) ([]evidence.Delivery, error) { return nil, errUnreadableCopy }
 	files, err := r.files.ListFilesInSpan(file.Span)

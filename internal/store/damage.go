@@ -1,9 +1,7 @@
 package store
 
 import (
-	"cmp"
 	"fmt"
-	"maps"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -11,9 +9,6 @@ import (
 
 	"github.com/hillcrest-clearing/quorate/internal/wait"
 )
-
-// maxDamagedHeightCount bounds the damaged links that are remembered per sender. Reads and repairs find the others again.
-const maxDamagedHeightCount = 256
 
 // Damage names the lowest link of a sender that is known to be unreadable.
 type Damage struct {
@@ -28,77 +23,75 @@ type damageTracker struct {
 
 	totalCount     atomic.Uint64
 	isIndexDamaged atomic.Bool
+	// derivedRows replaces damaged rows from deriveRows until the end of the next rebuild. It is nil otherwise.
+	derivedRows atomic.Pointer[map[uint64]row]
 	// indexVersion counts the replacements of runs that change entries, which a merge does not.
 	indexVersion atomic.Uint64
 
 	mutex sync.Mutex
 	// isRebuildRequested is true if requestRebuild was called since the last rebuild began. It implies isIndexDamaged.
 	isRebuildRequested bool
-	// heights has, by sender, at least one height, in ascending order.
-	heights map[int][]uint64
+	// holes has no link that is declared lost. allowed has the arguments of AllowHole.
+	holes, allowed holeSet
 }
 
-// addLink reports whether the link is newly remembered.
-func (t *damageTracker) addLink(sender int, height uint64) bool {
+// addDamage lists the links of hole for repair, unless they are declared lost. It reports whether the first one is new.
+func (e *environment) addDamage(hole Hole) (isNew bool) {
+	e.damage.mutex.Lock()
+	defer e.damage.mutex.Unlock()
+	isNew, e.damage.holes = !e.damage.holes.hasLink(hole.Sender, hole.FirstHeight), e.damage.holes.addHole(hole)
+	for _, lost := range e.getLosses().holes {
+		e.damage.holes = e.damage.holes.removeHole(lost)
+	}
+	return isNew
+}
+
+func (t *damageTracker) removeHole(hole Hole) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	heights := t.heights[sender]
-	index, exists := slices.BinarySearch(heights, height)
-	if exists || index >= maxDamagedHeightCount {
-		return false
-	}
-	t.heights[sender] = slices.Insert(heights, index, height)[:min(len(heights)+1, maxDamagedHeightCount)]
-	t.totalCount.Add(1)
-	return true
+	t.holes = t.holes.removeHole(hole)
 }
 
 func (t *damageTracker) removeLink(sender int, height uint64) {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	t.heights[sender] = slices.DeleteFunc(t.heights[sender], func(damaged uint64) bool { return damaged == height })
-	maps.DeleteFunc(t.heights, func(_ int, heights []uint64) bool { return len(heights) == 0 })
+	t.removeHole(Hole{sender, height, height})
 }
 
-// GetDamage returns the lowest damaged link of each sender that has one. Damage is
-// found when a read or an index rebuild meets it.
-func (s *Store) GetDamage() []Damage {
-	lowest := s.damage.listLowest()
-	for _, older := range s.listOlderStores() {
-		lowest = append(older.GetDamage(), lowest...)
-		slices.SortStableFunc(lowest, func(first, second Damage) int { return cmp.Compare(first.Sender, second.Sender) })
+func (t *damageTracker) hasHoles() bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return len(t.holes) > 0
+}
+
+// ListDamage returns, in ascending order of sender and height, the links that the store should have and is known to lack.
+// Damage is found when a read or an index rebuild meets it.
+func (s *Store) ListDamage() []Hole {
+	var holes holeSet
+	for _, each := range append(s.listOlderStores(), s) {
+		each.damage.mutex.Lock()
+		for _, hole := range each.damage.holes {
+			holes = holes.addHole(hole)
+		}
+		each.damage.mutex.Unlock()
+	}
+	return holes
+}
+
+// GetDamage returns the lowest link of each sender in ListDamage.
+func (s *Store) GetDamage() (lowest []Damage) {
+	for _, hole := range s.ListDamage() {
+		lowest = append(lowest, Damage{Sender: hole.Sender, Height: hole.FirstHeight})
 	}
 	return slices.CompactFunc(lowest, func(first, second Damage) bool { return first.Sender == second.Sender })
 }
 
-// GetGapHeight returns the height above which an empty peer must start to reach the head of sender from this store alone.
-// That is GetSkippedHeight, or if that is 0, the height of the last link that is known to be damaged, unless it is the head.
-// Damage above skipped links does not count: it may be repairable, and the peer could not fetch the links between the two.
-// A start needs a link above that height, so it is below a head that StartAbove has skipped.
-func (s *Store) GetGapHeight(sender int) uint64 {
-	height, head := s.GetSkippedHeight(sender), s.GetHeads()[sender]
-	s.damage.mutex.Lock()
-	defer s.damage.mutex.Unlock()
-	if damaged := s.damage.heights[sender]; height == 0 && len(damaged) > 0 && slices.Max(damaged) < head.Height {
-		return slices.Max(damaged)
-	}
-	return min(height, max(head.Height, 1)-1)
-}
-
-func (t *damageTracker) listLowest() []Damage {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	var lowest []Damage
-	for sender, heights := range t.heights {
-		lowest = append(lowest, Damage{Sender: sender, Height: heights[0]})
-	}
-	slices.SortFunc(lowest, func(first, second Damage) int { return cmp.Compare(first.Sender, second.Sender) })
-	return lowest
-}
-
 // reportLinkDamage lists the link of row for repair, and returns the error for the read that met it.
 func (e *environment) reportLinkDamage(row *row, cause error) error {
+	if e.isDeclaredLost(row) {
+		return errDeclaredLost
+	}
 	err := fmt.Errorf("%w: link at height %d of %s: %w", ErrDamaged, row.height, e.roster.Members[row.sender].Name, cause)
-	if e.damage.addLink(row.sender, row.height) {
+	if e.addDamage(Hole{row.sender, row.height, row.height}) {
+		e.damage.totalCount.Add(1)
 		if e.damageLogLimit.TryCharge(time.Second, time.Second) {
 			e.logger.Error("the archive is damaged: the node fetches the link from its peers", "error", err)
 		}
@@ -144,4 +137,5 @@ func (t *damageTracker) finishRebuild() {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	t.isIndexDamaged.Store(t.isRebuildRequested)
+	t.derivedRows.Store(nil)
 }

@@ -8,6 +8,7 @@ import (
 	"syscall"
 
 	"github.com/hillcrest-clearing/quorate/evidence"
+	"github.com/hillcrest-clearing/quorate/internal/store/index"
 )
 
 func isDiskFull(err error) bool {
@@ -64,6 +65,9 @@ func (s *Store) useCheckpoint(earlierFailure error, use func(*archiver) (bool, e
 // archiveCheckpoint does one step of archiveWithoutWriter.
 func (r *archiver) archiveCheckpoint(ctx context.Context, now evidence.Time) (hasAdvanced bool, err error) {
 	s, a, loaded := r.store, r.writer.archive, r.writer.manifest
+	if s.damage.isIndexDamaged.Load() && s.damage.derivedRows.Load() == nil {
+		return true, r.deriveRows(ctx)
+	}
 	if len(loaded.cuts) == 0 && loaded.linkCount > loaded.removed.linkCount {
 		// The next recovery replays the log into a new segment.
 		return false, r.updateProgress(func(*removalProgress) { a.appendCut(now) })
@@ -83,6 +87,37 @@ func (r *archiver) archiveCheckpoint(ctx context.Context, now evidence.Time) (ha
 		err = cmp.Or(splitError, err)
 	}
 	return hasAdvanced, cmp.Or(err, r.deleteRemovedSegments(ctx))
+}
+
+// deriveRows sets derivedRows for each local link whose record is intact, and which the index lists at that ordinal.
+// Unlike a rebuild, it needs no space.
+func (r *archiver) deriveRows(ctx context.Context) error {
+	a, covered, derived := r.writer.archive, r.writer.manifest.progress, map[uint64]row{}
+	first := max(covered.base.linkCount, covered.removed.linkCount)
+	previous, err := a.findCursor(first)
+	hasPrevious := err == nil
+	err = a.scanSurvivors(ctx, &covered, first, func(found survivor) error {
+		if found.stored == nil && found.record != nil && hasPrevious {
+			if ordinals, err := a.findOrdinals(found.record.sender, found.record.height, 1); err == nil && ordinals[0] == found.ordinal {
+				found.stored = new(a.indexLink(index.NewMemtable(), found.record, found.offset))
+				found.stored.extendHistory(previous.history, covered.salts)
+				derived[found.ordinal] = *found.stored
+			}
+		}
+		if hasPrevious = found.stored != nil; hasPrevious {
+			previous.history = found.stored.history
+		}
+		return nil
+	})
+	if err == nil {
+		a.damage.derivedRows.Store(&derived)
+	}
+	return err
+}
+
+// getDerivedRows returns the result of deriveRows, by ordinal, or nil.
+func (t *damageTracker) getDerivedRows() map[uint64]row {
+	return *cmp.Or(t.derivedRows.Load(), new(map[uint64]row))
 }
 
 // saveDetachedProgress is updateProgress for a detached archiver.

@@ -72,8 +72,8 @@ func archiveWithDamagedRow(t *testing.T, damage rowDamage, oldCount int) (recove
 	}
 	if !damage.isRecordDamaged && recoveryError == nil {
 		requireNoError(t, rebuildIndex(store).ArchivePeriods(t.Context(), now, failFetch))
-		if count := len(store.retention.splitSearch.kept.extents); count > 2 {
-			t.Errorf("%d shared records are kept after the rebuild, expected at most the opening digest and one certificate", count)
+		if count := len(store.retention.splitSearch.kept.extents); count > 5 {
+			t.Errorf("%d shared records are kept after the rebuild, expected only the shared ones and those of the first local link", count)
 		}
 	}
 	requireNoError(t, store.Close())
@@ -97,7 +97,12 @@ func TestRetentionFreesAFullDiskBeforeADamagedRow(t *testing.T) {
 
 func TestRetentionFreesAFullDiskWithADamagedRowInItsOldestPeriod(t *testing.T) {
 	t.Parallel()
-	knownbug.ExpectFailure(t, "F274", archiveWithDamagedRow(t, rowDamage{ordinal: 1}, 100))
+	requireNoError(t, archiveWithDamagedRow(t, rowDamage{ordinal: 1}, 100))
+}
+
+func TestRetentionFreesAFullDiskWithADamagedRowAndRecordInItsOldestPeriod(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, "F274", archiveWithDamagedRow(t, rowDamage{ordinal: 1, isRecordDamaged: true}, 100))
 }
 
 // openFullStoreWithDamagedRow returns a store on a full disk, whose retention waits for the review of unreviewed.
@@ -122,7 +127,7 @@ func openFullStoreWithDamagedRow(t *testing.T, reviewed, unreviewed []evidence.D
 func requireRemovedCount(t *testing.T, store *Store, expected uint64) {
 	t.Helper()
 	if count := store.archive.getProgress().removed.linkCount; count != expected {
-		t.Fatalf("%d links are removed, expected the %d of the periods before the damaged row", count, expected)
+		t.Fatalf("%d links are removed, expected %d", count, expected)
 	}
 }
 
@@ -139,7 +144,7 @@ func TestRetentionRemovesThePeriodsBeforeADamagedUnreviewedRow(t *testing.T) {
 	requireRemovedCount(t, store, 40)
 }
 
-func TestRetentionRemovesTheUnreviewedPeriodsBeforeADamagedRow(t *testing.T) {
+func TestRetentionRemovesTheUnreviewedPeriodsAroundADamagedRow(t *testing.T) {
 	t.Parallel()
 	// The link at 56 has no certificate, so its review needs the row at 57.
 	for _, damagedOrdinal := range []int64{56, 57} {
@@ -154,11 +159,18 @@ func TestRetentionRemovesTheUnreviewedPeriodsBeforeADamagedRow(t *testing.T) {
 				_ = store.ArchivePeriods(t.Context(), startTime.Add(time.Hour), failFetch)
 				_, _ = store.Recover()
 			}
-			requireRemovedCount(t, store, 40)
-			for ordinal := range uint64(40) {
+			requireRemovedCount(t, store, 60)
+			for ordinal := range uint64(60) {
+				if ordinal == 40 { // The file that needed the derived row gets a review of its own.
+					waitUntil(t, "the rebuild", func() bool { return !store.GetStats().IsIndexDamaged })
+					requireNoError(t, store.ArchivePeriods(t.Context(), startTime.Add(time.Hour), failFetch))
+					reviewAllReleases(t, store, peer)
+				}
 				moved, _, err := store.archive.readRemovedLink(ordinal, nil)
 				requireNoError(t, err)
-				requireNoError(t, compareDeliveries([]evidence.Delivery{moved}, confirmed[ordinal:][:1]))
+				if err := compareDeliveries([]evidence.Delivery{moved}, confirmed[ordinal:][:1]); err != nil {
+					t.Errorf("ordinal %d: %v", ordinal, err)
+				}
 			}
 		})
 	}

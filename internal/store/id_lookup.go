@@ -198,7 +198,7 @@ func (p *idPass) readLink(ordinal uint64) error {
 		return err
 	}
 	record, err := a.readLinkRecord(a.records, row)
-	if err != nil {
+	if err != nil || record.count == 0 {
 		return err
 	}
 	if err := p.visitBulletins(a, record); err != nil {

@@ -127,7 +127,7 @@ func (a *archive) checkSender(row *row, sender int) error {
 	return nil
 }
 
-// findRowBySequence returns the row of the link that holds a bulletin. That row is not lost.
+// findRowBySequence returns the row of the link that holds a bulletin. That row is lost only if its link is declared lost.
 func (a *archive) findRowBySequence(sender int, sequence uint64) (*row, error) {
 	if sender < 0 || sender >= a.roster.GetMemberCount() ||
 		sequence <= a.starts.getSequence(sender) || sequence > a.getHead(sender).LastSequence {
@@ -159,7 +159,7 @@ func (a *archive) findRowBySequence(sender int, sequence uint64) (*row, error) {
 	switch {
 	case err != nil:
 		return nil, err
-	case found.isLost():
+	case found.isLost() && !a.isDeclaredLost(found):
 		return nil, a.reportLostRow(found)
 	case found.firstSequence > sequence:
 		return nil, a.reportIndexDamage(

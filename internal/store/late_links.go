@@ -14,7 +14,9 @@ import (
 
 // CommitFetchedLinks is Commit for an older store or that of a closed epoch, which have no locks. links may be late.
 func (s *Store) CommitFetchedLinks(links []evidence.Delivery, isOmission bool) error {
-	if err := s.updateProgress(func(p *progress) bool {
+	if s.CrossesHole(links) {
+		return s.CommitAcrossHoles(links, isOmission)
+	} else if err := s.updateProgress(func(p *progress) bool {
 		isMarked := isOmission && p.markOmission()
 		return p.markLateLinks(links) || isMarked
 	}); err != nil {

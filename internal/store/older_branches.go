@@ -103,7 +103,7 @@ func (s *Store) HasProvenOlderChain(sender int) bool {
 		return skippedHeight == 0
 	}
 	head := older.GetHeads()[sender]
-	if s.skipLostLinks(sender, head.GetLength()).Height > head.Height {
+	if head.Height < skippedHeight && s.skipLostLinks(sender, head.GetLength()).Height >= skippedHeight {
 		return true // No link can connect head to the later ones.
 	}
 	return head.Height > skippedHeight || head.Height == skippedHeight && s.checkSuccessor(&older.backfill, sender, head) == nil

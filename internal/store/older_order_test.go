@@ -168,7 +168,7 @@ func TestStreamAboveLostLinksWaitsForTheCatchUp(t *testing.T) {
 	f := newOrderFixture(t)
 	var err error
 	f.Store, err = openStore(f.options, smallTuning)
-	requireNoError(t, cmp.Or(err, f.BeginCatchUp()))
+	requireNoError(t, cmp.Or(err, f.updateProgress((*progress).markOmission)))
 	_, err = f.StartAt([]evidence.Delivery{f.links[3], f.links[4], f.links[7]}, startTime.Add(time.Minute))
 	requireNoError(t, err)
 	f.reopenStore(t, false)

@@ -1,6 +1,9 @@
 package store
 
-import "errors"
+import (
+	"errors"
+	"math"
+)
 
 // An omission is a commit of fetched links that were merged without a sender, whose next link no peer has. That link may
 // precede them, so a scan of all senders does not pass the first omission while it may select a missing link.
@@ -25,19 +28,16 @@ func (a *archive) limitToOmission(end uint64) uint64 {
 	return min(end, a.progress.getOmissionOrdinal())
 }
 
-// BeginCatchUp precedes StartAt, whose anchors and skipped links may follow links above the anchors. It makes the first link an omission.
-func (s *Store) BeginCatchUp() error { return s.updateProgress((*progress).markOmission) }
-
-// EndCatchUp ends the wait after BeginCatchUp or an upgrade, once an open epoch's store has all links that the group has delivered.
+// EndCatchUp ends the wait after an omission or an upgrade, once an open epoch's store has all links that the group has delivered.
 func (s *Store) EndCatchUp() error {
-	isPending, err := readArchive(s, func(a *archive) (bool, error) { return a.limitToOmission(1) == 0 || a.isCatchUpPending(), nil })
+	isPending, err := readArchive(s, func(a *archive) (bool, error) {
+		return a.limitToOmission(math.MaxUint64) < math.MaxUint64 || a.isCatchUpPending(), nil
+	})
 	if err != nil || !isPending {
 		return err
 	}
 	return s.updateProgress(func(p *progress) bool {
-		if p.isCatchUpPending = false; p.getOmissionOrdinal() == 0 {
-			p.omissionNumber = 0
-		}
+		p.isCatchUpPending, p.omissionNumber = false, 0
 		return true
 	})
 }

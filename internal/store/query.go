@@ -49,7 +49,7 @@ func (s *Store) GetRecord(sender int, sequence uint64) (StoredRecord, error) {
 			return StoredRecord{}, err
 		}
 		scan, list := recordScan{rowScan: rowScan{after: map[int]uint64{sender: sequence - 1}}}, recordList{maxCount: 1}
-		if record, err := a.readLinkRecord(a.records, row); err != nil {
+		if record, err := a.readStoredRecord(new([]byte), a.records, row); err != nil {
 			return StoredRecord{}, err
 		} else if err := scan.addNextRecords(a, row, record, &list); err != nil {
 			return StoredRecord{}, err
@@ -68,6 +68,9 @@ func (s *Store) FindHeight(sender int, sequence uint64) (uint64, error) {
 	}
 	return readArchive(s, func(a *archive) (uint64, error) {
 		row, err := a.findRowBySequence(sender, sequence)
+		if err == nil && row.isLost() {
+			err = errDeclaredLost
+		}
 		if err != nil {
 			return 0, err
 		}

@@ -159,9 +159,7 @@ func (r *rebuild) indexSurvivor(found survivor) row {
 	} else if _, exists := r.firstLostOrdinals[rebuilt.sender]; !exists {
 		r.firstLostOrdinals[rebuilt.sender] = rebuilt.ordinal
 	}
-	r.table.InsertEntry(index.KindHeight|index.Term(rebuilt.sender), rebuilt.height, rebuilt.ordinal)
-	r.table.InsertEntry(index.KindUnindexed, rebuilt.ordinal, 0)
-	r.hasUnindexed = true
+	r.hasUnindexed = r.archive.indexUnreadLink(r.table, &rebuilt) || r.hasUnindexed
 	if !r.archive.isRemoved(rebuilt.ordinal) {
 		_ = r.archive.reportLinkDamage(&rebuilt, framing.ErrChecksum) // Reads of the link return the error.
 	}

@@ -164,6 +164,10 @@ func (r *releaseReview) collectLinks(ctx context.Context, span periodfile.Span) 
 	end, size, totalSize := span.First, int64(0), int64(0)
 	err = r.visitRows(ctx, span, func(next *row) (bool, error) {
 		const maxSize, maxTotalSize = 2 << 20, 32 << 20
+		if next.isLost() && r.store.isDeclaredLost(next) && len(r.links) == 0 {
+			end = next.ordinal + 1
+			return true, nil
+		}
 		for index, link := range r.addRun(next.sender, next.height) {
 			if totalSize += chain.EstimateSize(link); index == 0 {
 				size += chain.EstimateSize(link)

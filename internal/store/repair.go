@@ -37,9 +37,9 @@ func (s *Store) repairOwnLinks(deliveries []evidence.Delivery) error {
 	}
 	defer writer.rowMutex.Unlock()
 	archive := writer.archive
-	if len(s.damage.listLowest()) > 0 {
+	if s.damage.hasHoles() {
 		defer func() {
-			if len(s.damage.listLowest()) == 0 {
+			if !s.damage.hasHoles() {
 				archive.reindexRestoredLinks()
 			}
 		}()

@@ -146,6 +146,8 @@ func (a *archive) readRemovedLink(ordinal uint64, expected *row) (evidence.Deliv
 	})
 	if err == nil {
 		return delivery, segment, nil
+	} else if expected != nil && a.isDeclaredLost(expected) {
+		return evidence.Delivery{}, nil, errDeclaredLost
 	}
 	if a.retention.addUnreadable(ordinal, err) {
 		a.damage.totalCount.Add(1)

@@ -93,7 +93,11 @@ func (a *archive) readRows(first, end uint64) ([]row, error) {
 	data, rows := make([]byte, (end-first)*rowSize), make([]row, end-first)
 	err := framing.ReadPadded(a.rows, data, a.progress.locateRow(first))
 	for index := 0; index < len(rows) && err == nil; index++ {
-		rows[index], err = a.parseRow(data[index*rowSize:], first+uint64(index))
+		if rows[index], err = a.parseRow(data[index*rowSize:], first+uint64(index)); err != nil {
+			if derived, isDerived := a.damage.getDerivedRows()[first+uint64(index)]; isDerived {
+				rows[index], err = derived, nil
+			}
+		}
 	}
 	if err != nil {
 		return nil, a.reportIndexDamage(fmt.Errorf("rows %d to %d: %w", first, end-1, err))

@@ -58,7 +58,7 @@ func (s *rowScan) findRows(a *archive, first, end uint64) (rows []row, next uint
 		next = max(min(next, end), first+1) // An unindexed link is a candidate for every filter.
 		rows, err = a.readRows(first, next)
 	}
-	rows = slices.DeleteFunc(rows, func(row row) bool { return !s.matchesRow(&row) })
+	rows = slices.DeleteFunc(rows, func(row row) bool { return !s.matchesRow(&row) || a.isDeclaredLost(&row) })
 	s.isSparse = len(rows) == 0
 	return rows, next, err
 }

@@ -18,7 +18,7 @@ func (s *Store) HasAllLinks() bool {
 		// A repair ends its damage before it requests a rebuild, and a rebuild lists damage before it ends.
 		isRebuilding := a.checkTrust(0) != nil || s.damage.isIndexDamaged.Load()
 		_, hasUnindexed := a.getRuns()
-		return !isRebuilding && !hasUnindexed && len(s.damage.listLowest()) == 0 && a.countUnfetched() == 0 &&
+		return !isRebuilding && !hasUnindexed && !s.damage.hasHoles() && a.countUnfetched() == 0 &&
 			(!a.hasRemovedLinks() || s.retention.hasAllFiles()), nil
 	})
 	return hasAll && s.getWriteError() == nil
@@ -45,7 +45,7 @@ func (s *Store) ScrubLinks(duration time.Duration) {
 		duration /= 2
 		older.ScrubLinks(duration)
 	}
-	if s.damage.isIndexDamaged.Load() || len(s.damage.listLowest()) > 0 {
+	if s.damage.isIndexDamaged.Load() || s.damage.hasHoles() {
 		return
 	}
 	_, _ = readArchive(s, func(a *archive) (_ struct{}, err error) { // Each read reports the damage that it meets.

@@ -82,7 +82,9 @@ func (r *archiver) splitFirstCut(ctx context.Context, now evidence.Time, isCopyB
 // findLowestOffset returns the lowest of limit and the offsets of the link records of span.
 func (r *archiver) findLowestOffset(ctx context.Context, span periodfile.Span, limit int64) (int64, error) {
 	err := r.visitRows(ctx, span, func(next *row) (bool, error) {
-		if next.isLost() {
+		if next.isLost() && r.store.isDeclaredLost(next) {
+			return true, nil
+		} else if next.isLost() {
 			return readOwnArchive(r, func(a *archive) (bool, error) { return false, a.reportLostRow(next) })
 		}
 		limit = min(limit, next.offset)

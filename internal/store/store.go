@@ -83,8 +83,8 @@ type environment struct {
 	omitsOlderLinks bool
 	mayReachQuorum  func() bool
 	parent          *identity
-	// losses is the argument of SetLosses, or nil.
-	losses atomic.Pointer[[]evidence.Loss]
+	// losses is nil before SetLosses, and in an older store.
+	losses atomic.Pointer[declaredLosses]
 }
 
 // Store is an open data directory. It is safe for concurrent use.
@@ -143,7 +143,6 @@ func openStore(options Options, tuning tuning) (*Store, error) {
 		rosters:            cmp.Or(options.Rosters, &evidence.RosterFile{Roster: options.Roster}),
 		directory:          directory{fs: cmp.Or(options.FS, disk.OS), path: options.Directory},
 		logger:             cmp.Or(options.Logger, slog.New(slog.DiscardHandler)),
-		damage:             damageTracker{heights: map[int][]uint64{}},
 		compactionRequests: make(chan struct{}, 1),
 		retention:          retentionState{Retention: options.Retention}, omitsOlderLinks: options.OmitsOlderLinks, parent: options.parent,
 		mayReachQuorum: options.MayReachQuorum,
@@ -184,7 +183,7 @@ func (s *Store) Recover() (State, error) {
 }
 
 // recoverState calls prepare, unless it is nil, with the replayed archive before its first checkpoint.
-func (s *Store) recoverState(prepare func(*archive)) (state State, err error) {
+func (s *Store) recoverState(prepare func(*archive) error) (state State, err error) {
 	defer func() {
 		if err != nil {
 			err = fmt.Errorf("recover data directory %s: %w", s.directory.path, err)
@@ -218,7 +217,9 @@ func (s *Store) recoverState(prepare func(*archive)) (state State, err error) {
 	// No read sees links before they are durable.
 	isDurable := !start.mayHaveUnsyncedLinks && (s.archive == nil || !s.archive.lacksLastFrame)
 	if prepare != nil {
-		prepare(archive)
+		if err := prepare(archive); err != nil {
+			return State{}, errors.Join(err, archive.close())
+		}
 		start.Locks, isDurable = archive.dropSettledLocks(start.Locks), false
 	}
 	if isDurable {

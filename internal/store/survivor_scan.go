@@ -140,6 +140,7 @@ func (a *archive) scanSurvivors(ctx context.Context, covered *progress, first ui
 // locateSurvivor sets the record of a link that is removed, or whose row points to a repair. It updates proven on demand.
 func (a *archive) locateSurvivor(ctx context.Context, covered *progress, proven *ancestry, found *survivor) (err error) {
 	switch stored := found.stored; {
+	case stored != nil && stored.isLost() && a.isDeclaredLost(stored):
 	case a.isRemoved(found.ordinal):
 		if stored == nil || stored.isLost() {
 			if !proven.Contains(found.ordinal) {
@@ -159,7 +160,7 @@ func (a *archive) locateSurvivor(ctx context.Context, covered *progress, proven 
 		}
 		found.setRemovedLink(delivery)
 	case stored != nil && !stored.isLost() && stored.offset != found.offset:
-		if repaired, err := a.readLinkRecord(a.records, stored); err == nil {
+		if repaired, err := a.readStoredRecord(new([]byte), a.records, stored); err == nil {
 			found.record, found.offset = repaired, stored.offset
 		}
 	}

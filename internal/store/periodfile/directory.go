@@ -4,6 +4,7 @@
 //
 //	GROUP/TIME-ID_FIRST-END.export     GROUP is FIRST / the group size, and TIME is the first link's stamp
 //	GROUP/TIME-ID.rN_FIRST-END.export  revision N of that file or of a part of it, with earlier release times
+//	GROUP/ID_FIRST-END.lost            an empty file for links that a recovery has declared lost
 //	GROUP/.index/NAME.idx              a cache of the offsets of that file's segments
 //	superseded/NAME.ID                 files that were damaged or duplicates, lacked release times, or are of a discarded delivery order
 //
@@ -42,13 +43,18 @@ func (s Span) ContainsSpan(other Span) bool { return s.First <= other.First && o
 // OverlapsSpan reports whether s and other share an ordinal.
 func (s Span) OverlapsSpan(other Span) bool { return max(s.First, other.First) < min(s.End, other.End) }
 
-func (s Span) formatSuffix() string { return fmt.Sprintf("_%012d-%012d.export", s.First, s.End) }
+const exportExtension, lossExtension = ".export", ".lost"
+
+func (s Span) formatNumbers() string { return fmt.Sprintf("%012d-%012d", s.First, s.End) }
 
 // File is a file of a Directory or, if it has no Name, a gap between two.
 type File struct {
 	Span
 	Name string
 }
+
+// IsLoss reports whether f stands for links that are declared lost, and has none.
+func (f File) IsLoss() bool { return strings.HasSuffix(f.Name, lossExtension) }
 
 // revisionSeparator is between the time and a positive revision in a name.
 const revisionSeparator = ".r"
@@ -112,15 +118,15 @@ func (d *Directory) listFiles(ordinal uint64) (files []File, err error) {
 	names, err := d.fs.List(d.getGroupPath(ordinal))
 	if errors.Is(err, fs.ErrNotExist) {
 		if _, err = d.fs.Stat(d.path); errors.Is(err, fs.ErrNotExist) {
-			err = fmt.Errorf("directory %s is missing: mount or restore it, or run `quorate archive init` to refill it from the peers",
-				d.path)
+			err = fmt.Errorf("directory %s is missing: mount or restore it, or run `quorate archive init` to refill it from the peers%.0w",
+				d.path, ErrMissing)
 		}
 	}
 	for _, name := range names {
 		file := File{Name: name}
 		_, numbers, _ := strings.Cut(name, "_")
 		_, _ = fmt.Sscanf(numbers, "%d-%d", &file.First, &file.End) // The comparison rejects other names.
-		if file.First < file.End && "_"+numbers == file.formatSuffix() {
+		if file.First < file.End && (numbers == file.formatNumbers()+exportExtension || numbers == file.formatNumbers()+lossExtension) {
 			files = append(files, file)
 		}
 	}

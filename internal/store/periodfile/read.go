@@ -12,7 +12,8 @@ import (
 	"github.com/hillcrest-clearing/quorate/internal/disk"
 )
 
-var errMissing = errors.New("the file is missing")
+// ErrMissing reports that a file or the whole directory does not exist.
+var ErrMissing = errors.New("the file is missing")
 
 // Segment is consecutive links of one file. It is immutable.
 type Segment struct {
@@ -54,12 +55,28 @@ func (d *Directory) ReadSegment(ordinal uint64, checkLink func(evidence.Delivery
 	return nil, failure
 }
 
+// FindUnreadableEnd returns the End of the only file that has ordinal, if no segment of it can be located, and otherwise ordinal.
+func (d *Directory) FindUnreadableEnd(ordinal uint64) uint64 {
+	files, err := d.ListFilesInSpan(Span{First: ordinal, End: ordinal + 1})
+	if err != nil || len(files) != 1 {
+		return ordinal
+	} else if _, err := d.loadIndex(files[0]); err == nil {
+		return ordinal
+	}
+	return files[0].End
+}
+
+func (d *Directory) loadIndex(file File) (*evidence.ArchiveIndex, error) {
+	if index, err := d.readIndex(file); err == nil {
+		return index, nil
+	}
+	return d.rebuildIndex(file)
+}
+
 func (d *Directory) loadSegment(file File, ordinal uint64) (*Segment, error) {
-	index, err := d.readIndex(file)
+	index, err := d.loadIndex(file)
 	if err != nil {
-		if index, err = d.rebuildIndex(file); err != nil {
-			return nil, err
-		}
+		return nil, err
 	}
 	input, err := d.fs.Open(d.getGroupPath(file.First, file.Name))
 	if err != nil {
@@ -87,7 +104,7 @@ func (d *Directory) readIndex(file File) (*evidence.ArchiveIndex, error) {
 // rebuildIndex checks all checksums of file, and stores its index if it can.
 func (d *Directory) rebuildIndex(file File) (index *evidence.ArchiveIndex, err error) {
 	if file.Name == "" {
-		return nil, errMissing
+		return nil, ErrMissing
 	}
 	err = d.readFromDisk(d.getGroupPath(file.First, file.Name), func(input io.Reader) error {
 		index, err = d.roster.IndexArchive(input)
@@ -127,6 +144,9 @@ func (d *Directory) MeasureFile(file File) (int64, error) {
 
 // CheckFile reads all of file from the disk, and checks its checksums. It calls visit with each link of its span.
 func (d *Directory) CheckFile(file File, visit func(ordinal uint64, delivery evidence.Delivery) error) error {
+	if file.IsLoss() {
+		return nil
+	}
 	d.clearCache()
 	_, err := d.rebuildIndex(file)
 	for ordinal := file.First; ordinal < file.End && err == nil; {

@@ -20,6 +20,8 @@ const temporaryName = ".incomplete"
 // Plan describes a file before its links are written.
 type Plan struct {
 	Span
+	// IsLoss is true if all links of the span are declared lost. The file then has none.
+	IsLoss bool
 	// StartTime is the stamp of the first link.
 	StartTime evidence.Time
 	// Ranges has, by sender, the sequences of the span.
@@ -41,6 +43,9 @@ func generateWriteID() string {
 
 // formatName returns a new name for the file. A repair keeps the revision of the one that it replaces among existing.
 func (p *Plan) formatName(existing []File) string {
+	if p.IsLoss {
+		return generateWriteID() + "_" + p.formatNumbers() + lossExtension
+	}
 	prefix, revision := p.StartTime.ToTime().Format("2006-01-02T150405Z")+"-"+generateWriteID(), uint64(0)
 	if index := slices.IndexFunc(existing, func(other File) bool { return other.First == p.First }); index >= 0 {
 		revision = existing[index].GetRevision()
@@ -48,7 +53,7 @@ func (p *Plan) formatName(existing []File) string {
 	if revision = max(revision, p.MinRevision); revision > 0 {
 		prefix += fmt.Sprint(revisionSeparator, revision)
 	}
-	return prefix + p.formatSuffix()
+	return prefix + "_" + p.formatNumbers() + exportExtension
 }
 
 // WriteFile writes the links that writeLinks passes to write. The file gets its name only once it is synced, and has
@@ -65,7 +70,7 @@ func (d *Directory) WriteFile(ctx context.Context, plan *Plan, writeLinks func(w
 	})
 	file := File{Span: plan.Span, Name: plan.formatName(existing)}
 	path := filepath.Join(d.path, temporaryName)
-	if err = d.writeExport(path, plan, writeLinks); err == nil {
+	if err = d.writeExport(path, plan, writeLinks); err == nil && !plan.IsLoss {
 		err = d.verifyExport(ctx, path)
 	}
 	if err == nil {
@@ -82,6 +87,8 @@ func (d *Directory) writeExport(path string, plan *Plan, writeLinks func(write f
 	output, err := d.fs.Create(path)
 	if err != nil {
 		return err
+	} else if plan.IsLoss {
+		return output.Close()
 	}
 	writer, err := d.rosters.NewArchiveWriter(output, plan.Ranges)
 	if err == nil {
@@ -101,6 +108,9 @@ func (d *Directory) verifyExport(ctx context.Context, path string) error {
 
 // VerifyFile verifies the evidence in file as an auditor would.
 func (d *Directory) VerifyFile(ctx context.Context, file File) error {
+	if file.IsLoss() {
+		return nil
+	}
 	return d.verifyExport(ctx, d.getGroupPath(file.First, file.Name))
 }
 
@@ -125,6 +135,9 @@ func (d *Directory) installFile(path string, file File, existing []File) error {
 		if err := d.supersedeFile(other); err != nil {
 			return err
 		}
+	}
+	if file.IsLoss() {
+		return nil
 	}
 	_, err := d.rebuildIndex(file)
 	return err

@@ -3,12 +3,15 @@ package node
 import (
 	"context"
 	"errors"
+	"fmt"
 	"math"
+	"slices"
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/hillcrest-clearing/quorate/evidence"
-	"github.com/hillcrest-clearing/quorate/internal/codec"
 	"github.com/hillcrest-clearing/quorate/internal/disk/disktest"
 	"github.com/hillcrest-clearing/quorate/internal/history"
 	"github.com/hillcrest-clearing/quorate/internal/store"
@@ -37,13 +40,13 @@ func (c *cluster) waitForRecords(h *host, sequences ...uint64) {
 	})
 }
 
-// startAroundGap starts the empty members 0 and 1 with restore_from, member 2 with the earlier side, and member 3 with the later one.
+// startAroundGap starts the empty members 0 and 1, member 2 with the earlier side, and member 3 with the later one.
 func (c *cluster) startAroundGap(earlier, later []evidence.Delivery, catchUpLimit uint64) {
 	c.t.Helper()
 	c.storeLinks(c.hosts[2], earlier)
 	c.storeSkippedChain(c.hosts[3], later)
 	for _, host := range c.hosts {
-		host.settings.CatchUpLimit, host.settings.FetchesHistory, host.settings.RestoreFrom = catchUpLimit, true, c.Members[3].Name
+		host.settings.CatchUpLimit, host.settings.FetchesHistory = catchUpLimit, true
 		c.markRestored(host, host.disk)
 		c.startNode(host)
 	}
@@ -71,7 +74,7 @@ func TestEmptyNodeGetsBothSidesOfAGapInAClosedEpoch(t *testing.T) {
 }
 
 // The first three members have restarted after the fetch of epoch 1, and the gap is in the closed epoch 2.
-func TestRestartBetweenTwoEpochsKeepsTheStartOfRestoreFrom(t *testing.T) {
+func TestNodeWithAnEarlierEpochGetsTheLinksAboveAGap(t *testing.T) {
 	t.Parallel()
 	c, now := newClosedCluster(t), evidence.Time(time.Now().Add(-time.Minute/2).UnixNano())
 	second := testroster.Epoch{Group: c.Group, File: c.first}.NewSuccessor(nil, nil)
@@ -85,7 +88,7 @@ func TestRestartBetweenTwoEpochsKeepsTheStartOfRestoreFrom(t *testing.T) {
 	adopted.Addresses = second.File.Addresses
 	for _, host := range c.hosts {
 		c.restoreDisk(host, len(c.links))
-		host.settings.RosterFile, host.settings.Roster, host.settings.RestoreFrom = adopted, adopted.Roster, c.Members[3].Name
+		host.settings.RosterFile, host.settings.Roster = adopted, adopted.Roster
 	}
 	source := c.hosts[3]
 	options := store.Options{Directory: source.settings.DataDirectory, FS: disktest.Adapt(source.disk)}
@@ -99,64 +102,21 @@ func TestRestartBetweenTwoEpochsKeepsTheStartOfRestoreFrom(t *testing.T) {
 	c.waitForRecords(c.hosts[0], 6, 5)
 }
 
-func TestEmptyNodeWaitsIfRestoreFromNamesNoCurrentMember(t *testing.T) {
-	t.Parallel()
-	c := newCluster(t, 4)
-	waiting := c.hosts[0]
-	waiting.settings.RestoreFrom = "removed"
-	for _, host := range c.hosts {
-		c.startNode(host)
-	}
-	for _, host := range c.hosts[1:] {
-		c.waitUntilReady(host)
-		c.publishBulletins(host, "first")
-		c.publishBulletins(host, "second")
-	}
-	if !waiting.store.IsEmpty() {
-		t.Error("the store has started without the member of restore_from")
-	}
-	waiting.stop()
-	waiting.settings.RestoreFrom = ""
-	c.startNode(waiting)
-	c.waitUntilReady(waiting)
-}
-
-// Member 0 names member 1, which is empty too and waits for member 3.
-func TestEmptyNodeWaitsForTheStartOfAnEmptySource(t *testing.T) {
+// The only member with the later side starts last.
+func TestEmptyNodeWaitsForAnAbsentMemberAtAGap(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 4)
 	links, _ := c.buildLongChain(30)
 	c.storeLinks(c.hosts[2], links[:3])
 	c.storeSkippedChain(c.hosts[3], links[10:])
-	for index, source := range []int{1, 3} {
-		c.hosts[index].settings.FetchesHistory, c.hosts[index].settings.RestoreFrom = true, c.Members[source].Name
-	}
 	for _, host := range c.hosts[:3] {
+		host.settings.FetchesHistory = true
+		c.markRestored(host, host.disk)
 		c.startNode(host)
 	}
-	var answer []byte
-	c.waitUntil("a reply of the empty source", func() bool {
-		answer = c.hosts[0].queries.fetchAnswer(t.Context(), 1, kindStartQuery, codec.AppendUint64(nil, 1))
-		return answer != nil
-	})
-	if len(answer) > 0 {
-		t.Fatalf("answer is %x, expected an empty one before the start of the store", answer)
-	}
+	c.waitUntil("the status that names member 3", func() bool { return slices.Equal(c.hosts[0].GetStatus().AwaitedPeers, []int{3}) })
 	c.startNode(c.hosts[3])
 	c.waitForRecords(c.hosts[0], 29, 10, 1, 2)
-}
-
-// No store gets a link unless members 0 and 1 start, since the quorum needs one of them.
-func TestEmptySourceAnswersIfItsOwnSourceHasSkippedNothing(t *testing.T) {
-	t.Parallel()
-	c := newCluster(t, 4)
-	for index, source := range []int{2, 2, 3} {
-		c.hosts[index].settings.RestoreFrom = c.Members[source].Name
-	}
-	for _, host := range c.hosts {
-		c.startNode(host)
-	}
-	c.waitUntilReady(c.hosts[0])
 }
 
 // The source has started at the closing, so no link follows the ones that it has skipped.
@@ -173,7 +133,7 @@ func TestEmptyNodeStartsAtTheHeadThatItsSourceHasSkipped(t *testing.T) {
 	c.waitUntil("the start of the source at the closing", func() bool {
 		return source.history.ListParts()[0].Store.GetSkippedHeight(0) == uint64(len(c.links))
 	})
-	emptied.settings.RestoreFrom, emptied.settings.FetchesHistory = c.Members[2].Name, true
+	emptied.settings.FetchesHistory = true
 	c.startNode(emptied)
 	c.waitForRecords(emptied, 3, 1)
 }
@@ -185,11 +145,72 @@ func TestEmptyNodeGetsTheHeadOfAGapThatEndsAtTheClosing(t *testing.T) {
 	c.startStoreAt(c.hosts[3], (*store.Store).StartAbove, c.links[len(c.links)-1:])
 	c.storeLinks(c.hosts[2], c.links[:2])
 	for _, host := range c.hosts {
-		host.settings.FetchesHistory, host.settings.RestoreFrom = true, c.Members[3].Name
+		host.settings.FetchesHistory = true
 		c.markRestored(host, host.disk)
 		c.startNode(host)
 	}
 	for _, host := range c.hosts[:2] {
 		c.waitForRecords(host, 5, 1)
+	}
+}
+
+// requireLosses waits until each of hosts has recovered, and serves exactly those of member 0's sequences up to last that are not lost.
+func (c *cluster) requireLosses(hosts []*host, last uint64, lost ...evidence.SequenceRange) {
+	c.t.Helper()
+	c.waitForRecovery(hosts...)
+	for _, host := range hosts {
+		var expected []uint64
+		for sequence := uint64(1); sequence <= last; sequence++ {
+			isLost := slices.ContainsFunc(lost, func(each evidence.SequenceRange) bool { return each.Contains(sequence) })
+			c.waitUntil(fmt.Sprintf("sequence %d at member %d, lost: %t", sequence, host.settings.Self, isLost), func() bool {
+				_, err := host.history.GetRecord(0, sequence)
+				return history.IsLoss(err) == isLost && (err == nil) != isLost
+			})
+			if !isLost {
+				expected = append(expected, sequence)
+			}
+		}
+		c.waitUntil("the whole history", func() bool { return !host.GetStatus().Storage.LacksHistory })
+		page, err := host.history.Query(c.t.Context(), store.Query{Limit: int(last)})
+		c.requireNoError(err)
+		hasSequence := func(record store.StoredRecord, sequence uint64) bool { return record.Sequence == sequence }
+		if !slices.EqualFunc(page.Records, expected, hasSequence) {
+			c.t.Errorf("member %d finds %d records, expected the sequences %v", host.settings.Self, len(page.Records), expected)
+		}
+	}
+}
+
+func (c *cluster) startRestoredNodes() {
+	c.t.Helper()
+	for _, host := range c.hosts {
+		host.settings.FetchesHistory = true
+		c.markRestored(host, host.disk)
+		c.startNode(host)
+	}
+}
+
+// The backups have the heights 1 to 3, 11 to 15 and 21 to 30. The link at height 1 has no bulletin.
+func TestGroupContinuesFromTheUnionOfBackupsWithTwoGaps(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 4)
+	links, _ := c.buildLongChain(30)
+	c.storeLinks(c.hosts[1], links[:3])
+	c.storeSkippedChain(c.hosts[2], links[10:15])
+	c.storeSkippedChain(c.hosts[3], links[20:])
+	c.startRestoredNodes()
+	lost := []evidence.SequenceRange{{First: 3, Last: 9}, {First: 15, Last: 19}}
+	c.requireLosses(c.hosts, 29, lost...)
+	c.publishBulletins(c.hosts[0], "resume")
+
+	// A member that returns with a backup from below the gaps, or with none, passes them too.
+	for _, linkCount := range []int{2, 0} {
+		late := c.hosts[1]
+		late.stop()
+		late.disk = vfs.NewMem()
+		c.storeLinks(late, links[:linkCount])
+		c.markRestored(late, late.disk)
+		c.startNode(late)
+		c.waitForRecords(late, 29, 10, 20, 1)
+		c.waitForRecovery(late)
 	}
 }

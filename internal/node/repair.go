@@ -1,0 +1,88 @@
+package node
+
+import (
+	"context"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/hillcrest-clearing/quorate/evidence"
+	"github.com/hillcrest-clearing/quorate/internal/history"
+	"github.com/hillcrest-clearing/quorate/internal/repair"
+)
+
+// newRepairLoop connects the repair of holes with n.
+func (n *Node) newRepairLoop() *repair.Loop {
+	var peers []int
+	for peer := range n.roster.Members {
+		if peer != n.self && !slices.Contains(n.listSkippedPeers(), peer) {
+			peers = append(peers, peer)
+		}
+	}
+	parts := n.history.ListParts()
+	return repair.NewLoop(n.roster, repair.Config{
+		Parts: parts[:min(n.roster.Epoch, uint64(len(parts)))], Peers: peers, NewFetch: n.newFetchFunc,
+		GetHealth: n.GetHealth, Logger: n.logger,
+		AskPeer: func(ctx context.Context, peer int, query []byte) []byte {
+			return n.queries.fetchAnswer(ctx, peer, kindPossessionQuery, query)
+		},
+		IsReachable: func(peer int) bool { return n.network.IsReachable(peer) },
+		HasEngine:   func() bool { return n.driver.state.Load().generation > 0 },
+		RestartEngine: func(links []evidence.Delivery) {
+			select {
+			case n.linksAboveHoles <- links:
+			default: // The loop finds the hole again.
+			}
+		},
+		Closed: closedStores{closedEpochs: n.service.closed, findStart: n.findClosingStart},
+	})
+}
+
+// holeError ends an engine whose store continues above holes, with links.
+type holeError struct{ links []evidence.Delivery }
+
+func (*holeError) Error() string { return "no member has the links above a head" }
+
+// closedStores is a repair.ClosedEpochs.
+type closedStores struct {
+	*closedEpochs
+	findStart func(*history.Part) *history.StartPoint
+}
+
+func (c closedStores) FindStart(part *history.Part) *history.StartPoint { return c.findStart(part) }
+
+func (c closedStores) StartStore(point *history.StartPoint, anchors []evidence.Delivery) error {
+	err := c.startAt(point, anchors)
+	c.deliverLinks(point.Part, nil) // It logs a failed disk.
+	return err
+}
+
+func (c closedStores) DeliverLinks(part *history.Part, fetched []evidence.Delivery) bool {
+	return c.deliverLinks(part, fetched)
+}
+
+// possessionRequest is a peer's kindPossessionQuery.
+type possessionRequest struct {
+	repair.Query
+	nonce    uint64
+	isForked func(part *history.Part, sender int) bool
+}
+
+func (r possessionRequest) buildReply(context.Context) ([]byte, error) {
+	return r.AppendAnswer(encodePeerQuery(kindPeerReply, r.nonce, nil), func(sender int) bool { return r.isForked(r.Part, sender) }), nil
+}
+
+func (possessionRequest) getProgress() uint64 { return 1 }
+
+func (possessionRequest) computeMinCharge(buildTime time.Duration) int {
+	return storeFetch{}.computeMinCharge(buildTime)
+}
+
+func (n *Node) pickReachablePeer() (peer int, found bool) {
+	for _, peer := range rand.Perm(n.roster.GetMemberCount()) {
+		if n.network.IsReachable(peer) {
+			return peer, true
+		}
+	}
+	return 0, false
+}

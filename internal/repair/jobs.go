@@ -1,0 +1,191 @@
+package repair
+
+import (
+	"context"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/hillcrest-clearing/quorate/evidence"
+	"github.com/hillcrest-clearing/quorate/internal/history"
+	"github.com/hillcrest-clearing/quorate/internal/store"
+	"github.com/hillcrest-clearing/quorate/internal/wait"
+)
+
+func asksForLinks(heights []uint64) bool { return slices.Min(heights) != store.SkipSender }
+
+func (e *epoch) newEmptyFetch() []uint64 {
+	return slices.Repeat([]uint64{store.SkipSender}, e.File.Roster.GetMemberCount())
+}
+
+// repairDamage fetches one hole of each sender. If no peer has their first links, it fetches the lowest ones that a peer has.
+func (l *Loop) repairDamage(ctx context.Context, e *epoch) (hasAdvanced bool, err error) {
+	holes, bySender := e.Store.ListDamage(), map[int][]store.Hole{}
+	if len(holes) == 0 {
+		return false, nil
+	}
+	for _, hole := range holes {
+		bySender[hole.Sender] = append(bySender[hole.Sender], hole)
+	}
+	heights, lastHeights := e.newEmptyFetch(), map[int]uint64{}
+	for sender, candidates := range bySender {
+		selected := candidates[e.failureCount%len(candidates)]
+		heights[sender], lastHeights[sender] = selected.FirstHeight-1, selected.LastHeight
+	}
+	links, err := e.fetch(ctx, heights)
+	if err != nil {
+		offers, within := l.surveyPeers(ctx, e, heights, l.Peers), e.newEmptyFetch()
+		for sender, lastHeight := range lastHeights {
+			if lowest := offers.lowestHeights[sender]; heights[sender]+1 < lowest && lowest <= lastHeight {
+				within[sender] = lowest - 1
+			}
+		}
+		if asksForLinks(within) {
+			links, err = e.fetch(ctx, within)
+		}
+	}
+	if err == nil {
+		err = e.Store.Repair(links)
+	}
+	if hasAdvanced = !slices.Equal(holes, e.Store.ListDamage()); !hasAdvanced {
+		e.failureCount++
+	}
+	return hasAdvanced, err
+}
+
+// fetchSkippedLinks fetches what a start from a checkpoint has skipped. It works only while the node is live, and half of the time.
+func (l *Loop) fetchSkippedLinks(ctx context.Context, e *epoch) (hasAdvanced bool, err error) {
+	if !l.GetHealth().Live {
+		return false, nil
+	} else if !e.IsClosed() {
+		if err := e.Store.EndCatchUp(); err != nil {
+			return false, err
+		}
+	}
+	startedAt := time.Now()
+	if isComplete, err := e.Store.FetchOlderLinks(ctx, e.fetch); isComplete || err != nil {
+		return false, err
+	}
+	return wait.ForDuration(ctx, min(time.Since(startedAt), longInterval)), nil
+}
+
+// fetchLastLinks extends the chains of a closed epoch towards its retained heads.
+func (l *Loop) fetchLastLinks(ctx context.Context, e *epoch) (hasAdvanced bool, err error) {
+	if e == l.epochs[len(l.epochs)-1] || !e.NeedsLinks() || !l.HasEngine() {
+		return false, nil
+	} else if e.start == nil {
+		if e.start = l.Closed.FindStart(e.Part); e.start != nil {
+			e.search = history.NewAnchorSearch(e.start)
+		}
+	}
+	if e.start != nil {
+		return l.fetchStart(ctx, e)
+	}
+	heights := e.ListMissingHeights(store.SkipSender)
+	var links []evidence.Delivery
+	if asksForLinks(heights) {
+		links, err = e.fetch(ctx, heights)
+	}
+	e.StopWaiting(store.ListDeniedSenders(err))
+	if hasAdvanced = l.Closed.DeliverLinks(e.Part, links) || !slices.Equal(heights, e.ListMissingHeights(store.SkipSender)); hasAdvanced {
+		e.isExhausted.Store(false)
+		return true, nil
+	}
+	offers := l.surveyPeers(ctx, e, heights, l.Peers)
+	for _, hole := range l.listUnsuppliedHoles(e, heights, offers) {
+		if hole.LastHeight < e.GetRetainedHeads()[hole.Sender].Height {
+			e.Store.AllowHole(hole)
+			hasAdvanced = true
+		}
+	}
+	e.isExhausted.Store(!hasAdvanced && !offers.isSearching)
+	return hasAdvanced, err
+}
+
+// fetchStart is fetchLastLinks for an empty store that starts at the end of its epoch.
+func (l *Loop) fetchStart(ctx context.Context, e *epoch) (hasAdvanced bool, err error) {
+	heights := e.search.ListHeights()
+	if !asksForLinks(heights) {
+		err = l.Closed.StartStore(e.start, e.search.Anchors)
+		e.start, e.search = nil, nil
+		return err == nil, nil
+	}
+	links, err := e.fetch(ctx, heights)
+	e.search.AddReply(links)
+	hasAdvanced = !slices.Equal(heights, e.search.ListHeights())
+	e.isExhausted.Store(!hasAdvanced && !l.surveyPeers(ctx, e, heights, l.Peers).isSearching)
+	return hasAdvanced, err
+}
+
+// pollOpenEpoch moves a node that is not live across the holes above its heads. The engine fetches all other links of the epoch.
+// It asks one peer, and all only once a hole is known, so it costs little where many nodes start together.
+func (l *Loop) pollOpenEpoch(ctx context.Context, e *epoch) (hasAdvanced bool, err error) {
+	if e != l.epochs[len(l.epochs)-1] {
+		return false, nil
+	} else if state := l.GetHealth(); state.Live || !state.HasQuorum || !l.HasEngine() || e.IsClosed() || len(l.Peers) == 0 {
+		l.polledHeights, l.hasFoundHole = nil, l.hasFoundHole && !state.Live
+		return false, nil
+	}
+	heights := l.listStalledHeights(e)
+	if !asksForLinks(heights) {
+		return false, nil
+	} else if !l.hasFoundHole {
+		offers := l.surveyPeers(ctx, e, heights, []int{l.Peers[rand.IntN(len(l.Peers))]})
+		if !offers.isSearching && len(offers.listHoles(heights)) == 0 {
+			return false, nil
+		}
+	}
+	above := e.newEmptyFetch()
+	for _, hole := range l.listUnsuppliedHoles(e, heights, l.surveyPeers(ctx, e, heights, l.Peers)) {
+		above[hole.Sender] = hole.LastHeight
+	}
+	if !asksForLinks(above) {
+		return false, nil
+	}
+	links, err := e.fetch(ctx, above)
+	if links = selectFirstRuns(e.File.Roster, above, links); len(links) > 0 {
+		l.RestartEngine(links)
+		l.polledHeights, l.hasFoundHole = nil, true
+	}
+	return false, err
+}
+
+// listStalledHeights returns the height of each head that has not moved since the previous call.
+func (l *Loop) listStalledHeights(e *epoch) []uint64 {
+	stalled, previous := e.newEmptyFetch(), l.polledHeights
+	l.polledHeights = nil
+	for sender, head := range e.Store.GetHeads() {
+		if l.polledHeights = append(l.polledHeights, head.Height); previous != nil && previous[sender] == head.Height {
+			stalled[sender] = head.Height
+		}
+	}
+	return stalled
+}
+
+// selectFirstRuns returns each sender's links of reply from the one above heights up to the first that a quorum has confirmed.
+func selectFirstRuns(roster *evidence.Roster, heights []uint64, reply []evidence.Delivery) (selected []evidence.Delivery) {
+	runs, isComplete := make([][]evidence.Delivery, len(heights)), make([]bool, len(heights))
+	for _, link := range reply {
+		sender := link.Ready.Sender
+		if isComplete[sender] || heights[sender] == store.SkipSender || link.Ready.Height != heights[sender]+uint64(len(runs[sender]))+1 {
+			continue
+		}
+		if runs[sender], isComplete[sender] = append(runs[sender], link), roster.IsConfirmed(link); isComplete[sender] {
+			selected = append(selected, runs[sender]...)
+		}
+	}
+	return selected
+}
+
+// listUnsuppliedHoles returns the holes of offers, unless the node's own links may be on another branch than the peers'.
+func (l *Loop) listUnsuppliedHoles(e *epoch, heights []uint64, offers survey) []store.Hole {
+	if state := l.GetHealth(); state.IsComparing || state.HasConflict {
+		return nil
+	}
+	holes := offers.listHoles(heights)
+	for _, hole := range holes {
+		l.Logger.Warn("no member has some links of a sender: the node continues above them", "epoch", e.File.Roster.Epoch,
+			"sender", e.File.Roster.Members[hole.Sender].Name, "first_height", hole.FirstHeight, "last_height", hole.LastHeight)
+	}
+	return holes
+}

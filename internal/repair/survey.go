@@ -1,0 +1,124 @@
+package repair
+
+import (
+	"context"
+	"fmt"
+	"math"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/hillcrest-clearing/quorate/internal/codec"
+	"github.com/hillcrest-clearing/quorate/internal/history"
+	"github.com/hillcrest-clearing/quorate/internal/store"
+)
+
+// The answer to a Query has a u64 for each sender: the height of the lowest link that the peer supplies, or one of these.
+const unknownHeight, noHeight = 0, math.MaxUint64
+
+// answerTime bounds the reads of damaged links for one answer. The next query continues them.
+const answerTime = 250 * time.Millisecond
+
+// Query asks a peer for each sender's lowest link above Heights that it can supply. It omits a sender at store.SkipSender.
+type Query struct {
+	Part    *history.Part
+	Heights []uint64
+}
+
+// Append appends: epoch u64 | for each member of that epoch: height u64.
+func (q Query) Append(buffer []byte) []byte {
+	return appendHeights(codec.AppendUint64(buffer, q.Part.File.Roster.Epoch), q.Heights)
+}
+
+// ParseQuery reads the rest of reader as the encoding of a Query about one of parts, which start with epoch 1.
+func ParseQuery(reader *codec.Reader, parts []*history.Part) (Query, error) {
+	epoch := reader.ReadUint64()
+	if epoch == 0 || epoch > uint64(len(parts)) {
+		return Query{}, fmt.Errorf("possession query has epoch %d, expected 1 to %d", epoch, len(parts))
+	}
+	query := Query{Part: parts[epoch-1], Heights: readHeights(reader, parts[epoch-1].File.Roster.GetMemberCount())}
+	return query, reader.Finish()
+}
+
+// AppendAnswer appends the answer of q.Part's store. It offers no link of a sender for which isWithheld is true.
+func (q Query) AppendAnswer(buffer []byte, isWithheld func(sender int) bool) []byte {
+	deadline, lowestHeights := time.Now().Add(answerTime), slices.Repeat([]uint64{noHeight}, len(q.Heights))
+	for sender, height := range q.Heights {
+		if isWithheld(sender) {
+			continue
+		} else if link, err := q.Part.Store.FindSuppliedLink(sender, height, deadline); err != nil {
+			lowestHeights[sender] = unknownHeight
+		} else if link != nil {
+			lowestHeights[sender] = link.Ready.Height
+		}
+	}
+	return appendHeights(buffer, lowestHeights)
+}
+
+func appendHeights(buffer []byte, heights []uint64) []byte {
+	for _, height := range heights {
+		buffer = codec.AppendUint64(buffer, height)
+	}
+	return buffer
+}
+
+func readHeights(reader *codec.Reader, count int) []uint64 {
+	heights := make([]uint64, count)
+	for index := range heights {
+		heights[index] = reader.ReadUint64()
+	}
+	return heights
+}
+
+// survey is the answers of several peers to one Query. A faulty peer can keep a chain
+// from continuing above a hole, but it cannot make it skip a link that an honest one offers.
+type survey struct {
+	// lowestHeights has, by sender, the lowest offered height, or noHeight.
+	lowestHeights []uint64
+	// isUnknown is indexed by sender. It is true if a peer has not answered, or cannot tell yet.
+	isUnknown []bool
+	// isSearching is true if a peer cannot tell yet.
+	isSearching bool
+}
+
+// surveyPeers asks peers at once for their links above heights.
+func (l *Loop) surveyPeers(ctx context.Context, e *epoch, heights []uint64, peers []int) survey {
+	result := survey{lowestHeights: slices.Repeat([]uint64{noHeight}, len(heights)), isUnknown: make([]bool, len(heights))}
+	if !asksForLinks(heights) {
+		return result
+	}
+	query, answers := Query{Part: e.Part, Heights: heights}.Append(nil), make([][]byte, len(peers))
+	var queries sync.WaitGroup
+	for index, peer := range peers {
+		queries.Go(func() { answers[index] = l.AskPeer(ctx, peer, query) })
+	}
+	queries.Wait()
+	for _, answer := range answers {
+		result.addAnswer(answer)
+	}
+	return result
+}
+
+// addAnswer takes a malformed answer as an absent one.
+func (s *survey) addAnswer(answer []byte) {
+	reader := codec.NewReader(answer)
+	heights := readHeights(reader, len(s.lowestHeights))
+	isAbsent := reader.Finish() != nil
+	for sender, height := range heights {
+		if isAbsent || height == unknownHeight {
+			s.isUnknown[sender], s.isSearching = true, s.isSearching || !isAbsent
+		} else {
+			s.lowestHeights[sender] = min(s.lowestHeights[sender], height)
+		}
+	}
+}
+
+// listHoles returns the links above heights that all peers lack, and above which one of them has a link.
+func (s *survey) listHoles(heights []uint64) (holes []store.Hole) {
+	for sender, lowest := range s.lowestHeights {
+		if !s.isUnknown[sender] && lowest != noHeight && lowest-1 > heights[sender] {
+			holes = append(holes, store.Hole{Sender: sender, FirstHeight: heights[sender] + 1, LastHeight: lowest - 1})
+		}
+	}
+	return holes
+}

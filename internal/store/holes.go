@@ -1,0 +1,124 @@
+package store
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/hillcrest-clearing/quorate/evidence"
+	"github.com/hillcrest-clearing/quorate/internal/store/index"
+)
+
+// A chain can continue above links that no member supplies. Each of those gets a lost row, as a link whose record and row were
+// both damaged does. So it has an ordinal, reads stop before it, and Repair stores it if a copy appears. Once a recovery
+// declares it lost, reads and the Retention pass it.
+
+// AllowHole lets the fetches continue above hole. The caller has found that no member supplies a link of it.
+func (s *Store) AllowHole(hole Hole) {
+	s.damage.mutex.Lock()
+	defer s.damage.mutex.Unlock()
+	s.damage.allowed = s.damage.allowed.addHole(hole)
+}
+
+// SkipHoles returns the height above which a chain of sender that ends at height continues.
+// It passes the links that are declared lost, and those of AllowHole.
+func (s *Store) SkipHoles(sender int, height uint64) uint64 {
+	s.damage.mutex.Lock()
+	defer s.damage.mutex.Unlock()
+	for {
+		next := s.damage.allowed.skipHole(sender, s.getLosses().holes.skipHole(sender, height))
+		if next == height {
+			return height
+		}
+		height = next
+	}
+}
+
+// CanFollow reports whether link extends head, or is the first link above a hole that SkipHoles passes.
+func (s *Store) CanFollow(head evidence.Head, link evidence.Delivery) bool {
+	sender, skippedHeight := link.Ready.Sender, link.Ready.Height-1
+	if skippedHeight <= head.Height {
+		return link.Extends(head)
+	}
+	isOtherBranch := slices.ContainsFunc(s.getLosses().ranges, func(loss evidence.Loss) bool {
+		return loss.Sender == s.roster.Members[sender].Name && loss.After.Height == head.Height &&
+			loss.After.Digest != head.Digest && loss.After.Digest != evidence.Digest{}
+	})
+	return !isOtherBranch && skippedHeight == s.SkipHoles(sender, head.Height)
+}
+
+// CrossesHole reports whether one of links, the next deliveries, is more than one above its sender's previous link.
+func (s *Store) CrossesHole(links []evidence.Delivery) bool {
+	heads := s.GetHeads()
+	return slices.ContainsFunc(links, func(link evidence.Delivery) bool {
+		head := &heads[link.Ready.Sender]
+		head.Height++
+		return link.Ready.Height > head.Height
+	})
+}
+
+// CommitAcrossHoles is Recover that atomically delivers links, each of which extends its sender's chain or starts above a hole.
+// The caller has verified that the group has delivered them. isOmission is true if links of other senders may precede them.
+func (s *Store) CommitAcrossHoles(links []evidence.Delivery, isOmission bool) error {
+	s.pauseCommits()
+	defer s.commitMutex.Unlock()
+	writer, err := s.loadWriter()
+	if err != nil {
+		return err
+	}
+	tracker := newHeadTracker(writer.heads)
+	tracker.allowsHoles = true
+	if err := writer.archive.checkWrites(tracker, []Write{{Deliveries: links}}); err != nil {
+		return fmt.Errorf("commit across a hole: %w", err)
+	}
+	s.openedState = nil
+	var holes []Hole
+	_, err = s.recoverState(func(a *archive) error {
+		if isOmission {
+			a.progress.markOmission()
+		}
+		for _, link := range links {
+			hole := Hole{link.Ready.Sender, a.getHead(link.Ready.Sender).Height + 1, link.Ready.Height - 1}
+			if hole.FirstHeight <= hole.LastHeight {
+				if err := a.appendHole(hole, newLinkRecord(0, link).firstSequence-1); err != nil {
+					return err
+				}
+				holes = append(holes, hole)
+			}
+			a.appendDeliveries([]evidence.Delivery{link})
+		}
+		a.progress.unsortedEnd = a.progress.linkCount
+		return nil
+	})
+	for index := 0; index < len(holes) && err == nil; index++ {
+		s.addDamage(holes[index])
+	}
+	return err
+}
+
+// appendHole appends the lost rows of hole, whose bulletins end at lastSequence. Nothing else uses a yet.
+// It writes a long hole to disk in parts, which count only once a manifest names them.
+func (a *archive) appendHole(hole Hole, lastSequence uint64) error {
+	a.memtables[0].InsertEntry(index.KindSequence|index.Term(hole.Sender), lastSequence, a.progress.linkCount)
+	for height := hole.FirstHeight; height <= hole.LastHeight; height++ {
+		lost := newLostRow(a.progress.linkCount, hole.Sender, height)
+		a.hasUnindexed = a.indexUnreadLink(a.memtables[0], &lost) || a.hasUnindexed
+		if a.appendRow(&lost); a.getMemtableCount() >= a.tuning.maxMemtableCount {
+			if _, err := a.flushMemtable(); err != nil {
+				return errors.Join(errors.New("index a hole"), err)
+			} else if err := a.rows.flushBuffer(); err != nil {
+				return errors.Join(errors.New("write the rows of a hole"), err)
+			}
+		}
+	}
+	return nil
+}
+
+// indexUnreadLink lists the link of unread by height. Unless it is declared lost, it becomes a candidate for every filter.
+func (a *archive) indexUnreadLink(table *index.Memtable, unread *row) (isUnindexed bool) {
+	table.InsertEntry(index.KindHeight|index.Term(unread.sender), unread.height, unread.ordinal)
+	if isUnindexed = !a.isDeclaredLost(unread); isUnindexed {
+		table.InsertEntry(index.KindUnindexed, unread.ordinal, 0)
+	}
+	return isUnindexed
+}

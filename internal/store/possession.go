@@ -1,0 +1,131 @@
+package store
+
+import (
+	"cmp"
+	"errors"
+	"io/fs"
+	"slices"
+	"sort"
+	"syscall"
+	"time"
+
+	"github.com/hillcrest-clearing/quorate/evidence"
+	"github.com/hillcrest-clearing/quorate/internal/store/periodfile"
+)
+
+// errSearchTimeout reports that FindSuppliedLink has reached its deadline. The next call continues.
+var errSearchTimeout = errors.New("the search for a readable link has not ended")
+
+// FindSuppliedLink returns the lowest link of sender above height with which ReadDeliveries starts a reply, or nil if there is none.
+// It lists the damaged links that it passes. It fails at a link that may be intact, such as one on an absent volume.
+func (s *Store) FindSuppliedLink(sender int, height uint64, deadline time.Time) (*evidence.Link, error) {
+	for head, skippedHeight := s.GetHeads()[sender], s.GetSkippedHeight(sender); height < head.Height; {
+		link, err := s.readSuppliedLink(sender, height+1)
+		switch {
+		case err == nil:
+			return link, nil
+		case errors.Is(err, s.getAbsenceError()) && !errors.Is(err, errDeclaredLost):
+			// Of the skipped links that follow, the store may have only the last.
+			height = max(height+1, max(skippedHeight, 1)-1)
+			continue
+		case !s.isPermanentDamage(err):
+			return nil, err
+		}
+		holder := s
+		if height < skippedHeight {
+			holder = cmp.Or(s.findOlderHolder(sender), s)
+		}
+		if height = holder.listUnsuppliedLinks(sender, height+1); height < head.Height && time.Now().After(deadline) {
+			if link, err = s.readSuppliedLink(sender, height+1); err != nil {
+				return nil, errSearchTimeout
+			}
+			return link, nil
+		}
+	}
+	return nil, nil //nolint:nilnil // No link is a result.
+}
+
+// readSuppliedLink returns the link of sender at height, which is not above the head, if its chain is readable up to a certificate.
+func (s *Store) readSuppliedLink(sender int, height uint64) (*evidence.Link, error) {
+	heights := slices.Repeat([]uint64{SkipSender}, s.roster.GetMemberCount())
+	heights[sender] = height - 1
+	links, err := s.ReadDeliveries(heights, 1)
+	if len(links) == 0 {
+		return nil, cmp.Or(err, ErrNotFound)
+	}
+	return links[0].Link, nil
+}
+
+// isPermanentDamage reports whether readError shows that the stored bytes of a link are wrong.
+// A file that is missing, inaccessible or slow may return, and a rebuild or a migration may find the link.
+func (s *Store) isPermanentDamage(readError error) bool {
+	_, isAccessError := errors.AsType[*fs.PathError](readError)
+	mayReturn := isAccessError && !errors.Is(readError, syscall.EIO) || errors.Is(readError, periodfile.ErrMissing) ||
+		errors.Is(readError, errNoDirectory) || errors.Is(readError, errUnchecked)
+	isRebuilding := slices.ContainsFunc(append(s.listOlderStores(), s), func(each *Store) bool { return each.damage.isIndexDamaged.Load() })
+	return errors.Is(readError, errDeclaredLost) || errors.Is(readError, ErrDamaged) && !mayReturn && !isRebuilding
+}
+
+// listUnsuppliedLinks lists the link of sender at height as damaged, with the later ones in a period file of which nothing is
+// readable. It returns the last height of their hole.
+func (s *Store) listUnsuppliedLinks(sender int, height uint64) uint64 {
+	count, _ := readArchive(s, func(a *archive) (int, error) { // After an error, only the link at height is known to be damaged.
+		found, err := a.findRowByHeight(sender, height)
+		if err != nil || a.periodFiles == nil || !a.isRemoved(found.ordinal) || a.isDeclaredLost(found) {
+			return 0, err
+		}
+		end := min(a.periodFiles.FindUnreadableEnd(found.ordinal), a.localStart.Load())
+		return sort.Search(int(a.getHead(sender).Height-height), func(distance int) bool {
+			next, err := a.findRowByHeight(sender, height+uint64(distance)+1)
+			return err != nil || next.ordinal >= end
+		}), nil
+	})
+	last := height + uint64(count)
+	s.addDamage(Hole{sender, height, last})
+	s.damage.mutex.Lock()
+	defer s.damage.mutex.Unlock()
+	return s.getLosses().holes.skipHole(sender, s.damage.holes.skipHole(sender, last))
+}
+
+// ListDamagedLinks returns the links of the first maxCount results of ListDamage, with the links below them that have lost their
+// certificate. It omits a hole whose bounds it cannot read.
+func (s *Store) ListDamagedLinks(maxCount int) (missing []evidence.Loss) {
+	holes := s.ListDamage()
+	for _, hole := range holes[:min(len(holes), maxCount)] {
+		if loss, isKnown := s.describeHole(hole); isKnown {
+			missing = append(missing, loss)
+		}
+	}
+	return missing
+}
+
+func (s *Store) describeHole(hole Hole) (_ evidence.Loss, isKnown bool) {
+	sender, head := hole.Sender, s.GetHeads()[hole.Sender]
+	next, err := s.FindSuppliedLink(sender, hole.FirstHeight-1, time.Now())
+	if err != nil || hole.FirstHeight > head.Height || next != nil && next.Ready.Height == hole.FirstHeight {
+		return evidence.Loss{}, false
+	}
+	loss := evidence.Loss{
+		Epoch: s.roster.Epoch, Sender: s.roster.Members[sender].Name, LastHeight: head.Height, LastSequence: head.LastSequence,
+	}
+	if next != nil {
+		loss.LastHeight, loss.LastSequence = next.Ready.Height-1, newLinkRecord(0, evidence.Delivery{Link: next}).firstSequence-1
+	}
+	for height := hole.FirstHeight - 1; height > 0; height-- {
+		switch previous, err := s.readSuppliedLink(sender, height); {
+		case err == nil:
+			loss.After = previous.GetHead().Position
+			return loss, true
+		case errors.Is(err, s.getAbsenceError()) && height == s.GetSkippedHeight(sender):
+			loss.After.Height = height
+			loss.After.LastSequence, err = readArchive(s, func(a *archive) (uint64, error) {
+				return a.progress.base.getLength(sender).LastSequence, nil
+			})
+			return loss, err == nil
+		case !s.isPermanentDamage(err):
+			return evidence.Loss{}, false
+		}
+	}
+	loss.After.LastSequence = s.starts.getSequence(sender)
+	return loss, true
+}

@@ -1,0 +1,23 @@
+# Holes in a chain
+
+**Problem.** A store could only extend its chains. After a restore, nobody reached the heads of the newest backup across links that it had skipped or that were damaged, so the group waited for
+a manual procedure with `restore_from`. That handled one gap, and lost the intact bulletins between two damaged ones. Three fetchers with their own retries repaired damage, closed epochs and skipped links.
+
+| Option | Result |
+| --- | --- |
+| Wrap the store as the older store of a new one at each gap | Not built. One nested store for each damaged range, and a move of all files that must be atomic. The member with the damage still cannot read past it. |
+| Let the head jump, with no ordinals for the hole | Not built. A link that turns up later has no position in the delivery order, and the index needs ascending heights. So every jump would have to be final. |
+| Give each link of the hole a lost row | Built. A rebuild already makes such rows, so reads stop at them and `Repair` fills them. The member with the damage has the same state as those that jumped, and one rule covers both after the recovery. |
+
+**Why a jump is safe.** It claims nothing: the links count as damaged until a recovery declares them lost, which needs every member outside `restore_without` to lack them. Voting needs only heads, and the new head has a confirmation,
+as after a start from a checkpoint. A faulty member can delay a jump, but the lowest answer wins, so it cannot skip a link that an honest member offers.
+
+**Wrong guesses.**
+- A missing archive file was first a hole too. A backup that is still being copied back would then have been declared lost for good. Only wrong bytes count now.
+- The recovery of the current epoch could end before any peer had read the damage in a closed one, which then stayed undeclared. A member now asks for the recovery only after it has tried those fetches.
+- A member whose last link of a closed epoch was declared lost took its whole chain for a fork, since it could not read the link above the retained head. It now reads that head instead.
+
+**Cost.** 62 bytes of row and an index entry for each link of a hole, and one rebuild of that epoch's index after the declaration. Each hole in the open epoch restarts the engine:
+four test nodes passed two holes, recovered and served every other bulletin in 19 s on a loaded host.
+
+**Open.** A damaged head of the open epoch has no later link to continue at, and the restore guard waits for it. `restore_without` then loses only that run of links.
