@@ -54,6 +54,8 @@ const (
 	TagLossStatement Tag = 28
 	// TagUpgradeStatement is for peer messages, and appears in no evidence.
 	TagUpgradeStatement Tag = 61
+	// TagSelfProposal is for peer messages, and appears in no evidence.
+	TagSelfProposal Tag = 57
 	// TagInventory is for peer messages, and appears in no evidence.
 	TagInventory Tag = 60
 	// TagEpochExport is TagExport for an export that has a part for each epoch.

@@ -51,7 +51,8 @@ func (s *sender) signOpening(head evidence.Head) *evidence.Opening {
 func (s *sender) buildBlock(head evidence.Head, opening *evidence.Opening) *wire.Block {
 	now, _ := s.node.GetTimekeeper().GetInterval()
 	link, _ := s.node.GetRoster().BuildLink(head, opening, max(1, now.Earliest)) // An opening entry has no limit of time.
-	return wire.NewBlock(s.node.GetRoster(), s.node.GetSelf(), link.Ready.Time, wire.Items{Proposed: []*evidence.Link{link}})
+	block := wire.NewBlock(s.node.GetRoster(), s.node.GetSelf(), link.Ready.Time, wire.Items{Proposed: []*evidence.Link{link}})
+	return block.SignSelfProposal(s.node.GetRoster(), s.node.GetSigner())
 }
 
 // collectChain returns parents and a fresh link of opening with its echo certificate.

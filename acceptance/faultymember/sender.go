@@ -158,7 +158,7 @@ func (s *sender) showSupply(peers []int, supply *wire.Supply) bool {
 // collectCertificate returns a certificate of the one item, with every accepting vote of voters, or nil. The voters first take locks.
 func (s *sender) collectCertificate(voters []int, round evidence.Time, items wire.Items, locks []evidence.Delivery) *evidence.Certificate {
 	roster := s.node.GetRoster()
-	block := wire.NewBlock(roster, s.node.GetSelf(), round, items)
+	block := wire.NewBlock(roster, s.node.GetSelf(), round, items).SignSelfProposal(roster, s.node.GetSigner())
 	block.Locks = locks
 	votes := collectValues[evidence.Vote](&s.votes, block.Digest, len(voters), func() { s.sendData(wire.Append(nil, block), voters...) })
 	votes = slices.DeleteFunc(append(votes, signVote(s.node, block.Digest)), func(vote evidence.Vote) bool { return !vote.Accepts(0) })

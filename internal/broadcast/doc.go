@@ -17,6 +17,7 @@
 //	sender    signs and submits this member's entries
 //	relay     builds blocks and certificates
 //	election  chooses the group's relay
+//	witness   times the relay for a sender whose entries are late
 //	voter     echoes, locks, confirms and delivers
 //	rejoin    restores forgotten votes after a start
 //	catchup   fetches missed links, and bounds the lag

@@ -94,6 +94,7 @@ func (e *Engine) applyInput(now Now, input func()) {
 	pauseLength := now.Counter - max(e.nextTickAt, e.roles.member.Now.Counter)
 	if e.roles.member.Now = now; pauseLength > 0 {
 		e.roles.election.ExcusePause(pauseLength)
+		e.roles.witness.ExcusePause(pauseLength)
 	}
 	e.roles.sequencer.StartInput()
 	input()
@@ -157,7 +158,8 @@ func (e *Engine) Tick(now Now) {
 
 // GetDeadline returns the counter value at which Tick is next due.
 func (e *Engine) GetDeadline() time.Duration {
-	return min(e.nextTickAt, e.roles.voter.GetDeadline(), e.roles.relay.GetDeadline(), e.roles.election.GetDeadline())
+	return min(e.nextTickAt, e.roles.voter.GetDeadline(), e.roles.relay.GetDeadline(), e.roles.election.GetDeadline(),
+		e.roles.witness.GetDeadline())
 }
 
 // Propose signs and submits a batch of payload, which summary describes. It returns nil

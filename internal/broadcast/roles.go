@@ -12,6 +12,7 @@ import (
 	"github.com/hillcrest-clearing/quorate/internal/broadcast/relay"
 	"github.com/hillcrest-clearing/quorate/internal/broadcast/sender"
 	"github.com/hillcrest-clearing/quorate/internal/broadcast/voter"
+	"github.com/hillcrest-clearing/quorate/internal/broadcast/witness"
 	"github.com/hillcrest-clearing/quorate/internal/durable"
 	"github.com/hillcrest-clearing/quorate/internal/wire"
 )
@@ -34,10 +35,10 @@ type roles struct {
 	election  *election.Election
 	relay     *relay.Relay
 	sender    *sender.Sender
+	witness   *witness.Witness
 
 	// hasDuplicateKey is indexed by member.
 	hasDuplicateKey     []bool
-	relayBlocks         relayBlocks
 	deliveredBatchCount uint64
 	// isSealed is true once the member has stopped voting in this epoch. It never votes in a three-phase epoch.
 	isSealed bool
@@ -76,6 +77,10 @@ func newRoles(config Config, heads []evidence.Head, locks durable.Locks, now Now
 	r.voter = voter.NewVoter(r.state, voter.Ports{IsVoting: r.isVoting, IsGroupRelay: r.isActingRelay, PassVote: r.passVote})
 	r.election = election.New(member, election.Ports{
 		Lottery: config.Lottery, CanVote: r.canVote, MayDraw: r.canRelay, IsExposed: r.isExposed,
+		AskWitnesses: func() int64 { return r.sender.AskWitnesses() }, IsWitnessing: func() bool { return r.witness.IsWaiting() },
+	})
+	r.witness = witness.New(member, witness.Ports{
+		Chains: r.state, Election: r.election, SelectEchoable: r.voter.SelectEchoable, IsExposed: r.isExposed,
 	})
 	r.relay = relay.New(member, relay.Ports{
 		Chains: r.state, Voter: r.voter, HandleBlock: r.handleOwnBlock, AbsorbLinks: r.ledger.AbsorbLinks, IsExposed: r.isExposed,
@@ -106,9 +111,9 @@ func (r *roles) isExposed(member int) bool {
 func (r *roles) routeMessage(from int, message wire.Message) {
 	switch message := message.(type) {
 	case *wire.Submit:
-		if relays := r.election.GetRelays(); relays.Current == r.member.Self || relays.Successor == r.member.Self {
-			r.relay.HandleSubmit(from, message)
-		}
+		r.handleSubmit(from, message)
+	case *wire.SelfProposal:
+		r.witness.RecordSelfProposal(message)
 	case *wire.LinkRequest:
 		r.sender.HandleLinkRequest(from)
 	case *wire.Block:
@@ -154,6 +159,22 @@ func (r *roles) routeMessage(from int, message wire.Message) {
 	}
 }
 
+// handleSubmit lets a member that is not the relay act as a witness.
+func (r *roles) handleSubmit(from int, submit *wire.Submit) {
+	relays, self, sender := r.election.GetRelays(), r.member.Self, submit.GetSender(from)
+	if sender != from {
+		r.relay.HandleForwarded(sender, submit.Entries)
+		r.witness.HandleForwarded(from, sender)
+		return
+	}
+	if relays.Current == self || relays.Successor == self {
+		r.relay.HandleSubmit(sender, submit)
+	}
+	if len(submit.Entries) > 0 {
+		r.witness.HandleSubmit(sender, submit.Entries)
+	}
+}
+
 func (r *roles) handleBlock(from int, block *wire.Block) {
 	r.sender.HandleBlock(from)
 	r.handleCertificate(from, block.Previous)
@@ -164,7 +185,9 @@ func (r *roles) handleBlock(from int, block *wire.Block) {
 	}
 	isFromRelay := from == r.election.GetRelays().Current
 	if isFromRelay {
-		r.relayBlocks.recordParts(block.Digest, blockPart)
+		r.witness.HandleBlock(from, block)
+	} else if !r.isActingRelay(from) {
+		r.witness.RecordSelfProposal(block.GetSelfProposal())
 	}
 	// Any member can become the successor by sending its ticket first, so its blocks must not replace the relay's.
 	if isFromRelay || !r.isGroupRelay(from) {
@@ -199,9 +222,6 @@ func (r *roles) handleCertificate(from int, certificate *evidence.Certificate) {
 	if certificate == nil || certificate.Relay != from {
 		return
 	}
-	if from == r.election.GetRelays().Current {
-		r.relayBlocks.recordCertificate(certificate.BlockDigest, r.member.Roster.ComputeRound(&certificate.BlockHeader))
-	}
 	r.election.HandleCertificate(from, r.ledger.HandleCertificate(certificate, r.isGroupRelay(from) || from == r.member.Self))
 }
 
@@ -219,11 +239,6 @@ func (r *roles) handleSupply(from int, supply *wire.Supply) {
 		r.rejoin.RecordUnlockedLink()
 	}
 	r.rejoin.MergeAnswers()
-	links := slices.Concat(supply.Deliveries, supply.Locks)
-	hasMissedBlock := r.relayBlocks.recordFetchedLinks(links, r.election.GetRelays().Current, r.member.Now.Time.Earliest)
-	if last := links[len(links)-1]; hasMissedBlock && !supply.HasMore && last.Certificate != nil {
-		r.election.HandleFetchedCertificate(last.Certificate.Relay)
-	}
 }
 
 // absorbFetchedLinks delivers before the next Fetch leaves, whose heights depend on the links that stay held.
@@ -304,9 +319,11 @@ func (r *roles) tick() {
 // finishInput lets the sequencer, the election, the voter and the relay react to an input.
 func (r *roles) finishInput() {
 	r.sequencer.FinishInput()
+	r.witness.Run()
 	for r.election.Update() {
 		current := r.election.GetRelays().Current
 		r.voter.StartTerm()
+		r.witness.StartTerm()
 		r.relay.StartTerm(current == r.member.Self)
 		r.sender.SetRelay(current)
 	}

@@ -29,7 +29,7 @@ func TestCatchUpTakesNoDiscardedBranchFromAReplayedCertificate(t *testing.T) {
 			buildBlock := func(previous *evidence.Certificate, locks []evidence.Delivery) *wire.Block {
 				block := wire.NewBlock(c.Roster, 0, tip.Ready.Time, wire.Items{Repetitions: []wire.Repetition{{Ready: tip.Ready.Digest}}})
 				block.Previous, block.Locks = previous, locks
-				return block
+				return block.SignSelfProposal(c.Roster, c.NodeKeys[0])
 			}
 			locks := slices.Clone(discarded)
 			for index, link := range locks {

@@ -23,7 +23,7 @@ func BenchmarkPrepareBlock(b *testing.B) {
 		items.Proposed = append(items.Proposed, group.SignLink(link.GetHead(), batch, previous))
 		items.Confirmations = append(items.Confirmations, wire.Confirmation{Sender: sender, Ready: link.Ready.Digest, Round: testTime})
 	}
-	block := wire.NewBlock(group.Roster, 0, testTime, items)
+	block := wire.NewBlock(group.Roster, 0, testTime, items).SignSelfProposal(group.Roster, group.NodeKeys[0])
 	block.Previous = previous
 	data, verifier := wire.Append(nil, block), wire.NewVerifier(group.Roster)
 	b.ReportAllocs()

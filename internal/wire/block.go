@@ -53,6 +53,8 @@ type Block struct {
 	Items
 	// Locks are links that some voters may lack. Digest does not cover them.
 	Locks []evidence.Delivery
+	// Signature is that of GetSelfProposal, if there is one.
+	Signature evidence.Signature
 	// Round, Header and Digest are derived from the relay, the expiry and Items.
 	Round  evidence.Time
 	Header evidence.BlockHeader
@@ -83,7 +85,7 @@ func (*Block) GetKind() Kind { return KindBlock }
 
 // round i64 | count u32 | proposed: subject entry, predecessor's height uvarint, predecessor [32]
 // count u32 | repetitions: sender u16, link [32] | count u32 | confirmations: sender u16, link [32], round i64
-// locks | has previous u8 | previous certificate
+// signature [64] of a self-proposal | locks | has previous u8 | previous certificate
 func (m *Block) appendFields(buffer []byte) []byte {
 	buffer = codec.AppendList(codec.AppendUint64(buffer, uint64(m.Round)), m.Proposed, func(buffer []byte, link *evidence.Link) []byte {
 		buffer = codec.AppendUvarint(evidence.AppendEntry(buffer, link.Subject), link.Ready.Height-1)
@@ -95,6 +97,9 @@ func (m *Block) appendFields(buffer []byte) []byte {
 	buffer = codec.AppendList(buffer, m.Confirmations, func(buffer []byte, c Confirmation) []byte {
 		return codec.AppendUint64(evidence.AppendDigest(evidence.AppendMember(buffer, c.Sender), c.Ready), uint64(c.Round))
 	})
+	if m.GetSelfProposal() != nil {
+		buffer = append(buffer, m.Signature[:]...)
+	}
 	buffer = codec.AppendBool(evidence.AppendDeliveries(buffer, m.Locks), m.Previous != nil)
 	if m.Previous != nil {
 		buffer = evidence.AppendCertificate(buffer, m.Previous)
@@ -121,6 +126,9 @@ func (m *Block) readFields(roster *evidence.Roster, from int, reader *codec.Read
 	*m = *NewBlock(roster, from, round, items)
 	if !m.Header.IsWellFormed() || round <= 0 || roster.ComputeRound(&m.Header) != round {
 		reader.Failf("block has no entry, too many, one entry twice, or the round %s, which is out of range", round)
+	}
+	if m.GetSelfProposal() != nil {
+		reader.ReadInto(m.Signature[:])
 	}
 	m.Locks = readLocks(roster, reader)
 	if reader.ReadBool() {

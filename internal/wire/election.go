@@ -21,8 +21,6 @@ type Term struct {
 	Requested uint64
 	// IsComplaint is true if the member only finds that the relay has failed. For the agreement, it still requests Requested-1.
 	IsComplaint bool
-	// IsOmitted is true if the member asks because the relay does not serve it.
-	IsOmitted bool
 	// Ticket is the lowest that the member knows for Requested, or nil.
 	Ticket *Ticket
 }
@@ -38,10 +36,10 @@ func (m *Term) GetCommittedTerm() uint64 {
 // GetKind returns KindTerm.
 func (*Term) GetKind() Kind { return KindTerm }
 
-// requested u64 | is complaint u8 | is omitted u8 | has ticket u8 | ticket: member u16, output [32], proof [80]
+// requested u64 | is complaint u8 | has ticket u8 | ticket: member u16, output [32], proof [80]
 func (m *Term) appendFields(buffer []byte) []byte {
 	buffer = codec.AppendBool(codec.AppendUint64(buffer, m.Requested), m.IsComplaint)
-	buffer = codec.AppendBool(codec.AppendBool(buffer, m.IsOmitted), m.Ticket != nil)
+	buffer = codec.AppendBool(buffer, m.Ticket != nil)
 	if m.Ticket == nil {
 		return buffer
 	}
@@ -49,7 +47,7 @@ func (m *Term) appendFields(buffer []byte) []byte {
 }
 
 func (m *Term) readFields(roster *evidence.Roster, _ int, reader *codec.Reader) {
-	m.Requested, m.IsComplaint, m.IsOmitted = reader.ReadUint64(), reader.ReadBool(), reader.ReadBool()
+	m.Requested, m.IsComplaint = reader.ReadUint64(), reader.ReadBool()
 	if reader.ReadBool() {
 		m.Ticket = &Ticket{Member: roster.ReadMember(reader), Output: evidence.ReadDigest(reader)}
 		reader.ReadInto(m.Ticket.Proof[:])

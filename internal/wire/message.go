@@ -32,6 +32,7 @@ const (
 	KindProgress
 	KindProbe
 	KindProbeReply
+	KindSelfProposal
 	KindPollRequest
 	KindPollProposal
 	KindPollSignature
@@ -63,6 +64,7 @@ var constructors = map[Kind]func() Message{
 	KindLockReply:       func() Message { return new(LockReply) },
 	KindProbe:           func() Message { return new(Probe) },
 	KindProbeReply:      func() Message { return new(ProbeReply) },
+	KindSelfProposal:    func() Message { return new(SelfProposal) },
 	KindLinkRequest:     func() Message { return new(LinkRequest) },
 	KindProgressRequest: func() Message { return new(ProgressRequest) },
 	KindProgress:        func() Message { return new(Progress) },

@@ -40,7 +40,7 @@ func newFixtureInGroup(group *testroster.Group) *fixture {
 }
 
 func (f *fixture) buildBlock(links ...*evidence.Link) *wire.Block {
-	return wire.NewBlock(f.Roster, 0, testTime, wire.Items{Proposed: links})
+	return wire.NewBlock(f.Roster, 0, testTime, wire.Items{Proposed: links}).SignSelfProposal(f.Roster, f.NodeKeys[0])
 }
 
 // listMessages returns a valid message of each kind, as member 0 sends it.
@@ -55,7 +55,7 @@ func (f *fixture) listMessages() []wire.Message {
 	if f.IsTwoPhase() {
 		items.Proposed = []*evidence.Link{f.opening.Link, f.delivery.Link}
 	}
-	block := wire.NewBlock(f.Roster, 0, testTime, items)
+	block := wire.NewBlock(f.Roster, 0, testTime, items).SignSelfProposal(f.Roster, f.NodeKeys[0])
 	block.Previous, block.Locks = certificate, f.locks
 	summary := wire.Summary{Height: 1, Tips: []wire.Tip{{Height: 2, Digest: f.delivery.Ready.Digest, Round: testTime}}}
 	return []wire.Message{
@@ -63,7 +63,7 @@ func (f *fixture) listMessages() []wire.Message {
 		block,
 		&wire.Vote{BlockDigest: certificate.BlockDigest, Vote: certificate.Votes[0]},
 		&wire.Certificate{Certificate: certificate},
-		&wire.Term{Requested: 7, IsOmitted: true, Ticket: &wire.Ticket{Member: 2, Output: evidence.Digest{9}, Proof: [80]byte{8}}},
+		&wire.Term{Requested: 7, Ticket: &wire.Ticket{Member: 2, Output: evidence.Digest{9}, Proof: [80]byte{8}}},
 		&wire.Comparison{Entries: entries[:2]},
 		&wire.Heads{Heights: heights, SentAt: 7, CertifiedCounts: []uint64{0, 1, 0, 2}},
 		&wire.Fetch{Purpose: wire.PurposeRepair, SizeShift: wire.MaxSizeShift, Heights: heights},
@@ -74,6 +74,7 @@ func (f *fixture) listMessages() []wire.Message {
 		&wire.LockRequest{Nonce: evidence.Digest{1}, Sender: 3},
 		&wire.LockReply{Nonce: evidence.Digest{1}, ProcessID: 2, Summary: summary, Chain: f.locks},
 		&wire.LinkRequest{},
+		f.buildBlock(f.opening.Link).GetSelfProposal(),
 		&wire.Probe{Nonce: 5},
 		&wire.ProbeReply{Nonce: 5, Gap: 7},
 		&wire.ProgressRequest{Nonce: 6, LockedBy: testTime},
@@ -90,7 +91,7 @@ func TestEveryKindSurvivesRoundTrip(t *testing.T) {
 func (f *fixture) checkRoundTrips(t *testing.T) {
 	t.Helper()
 	messages := f.listMessages()
-	if expected := int(wire.KindProbeReply); len(messages) != expected {
+	if expected := int(wire.KindSelfProposal); len(messages) != expected {
 		t.Fatalf("fixture has %d kinds, expected %d", len(messages), expected)
 	}
 	for _, message := range append(messages, &wire.Term{Requested: 1, IsComplaint: true}, &wire.Probe{IsPadded: true}) {
@@ -144,7 +145,8 @@ func TestMalformedMessageIsRejected(t *testing.T) {
 		message      wire.Message
 		expectedText string
 	}{
-		{&wire.Submit{Entries: []evidence.Entry{foreignOpening}}, "submits an entry of member 1"},
+		{&wire.Submit{Entries: []evidence.Entry{foreignOpening, f.batch}}, "submits entries of the members 1 and 0"},
+		{&wire.Submit{Entries: []evidence.Entry{foreignOpening}, Locks: f.locks}, "link of another member"},
 		{&wire.Submit{Entries: []evidence.Entry{stripped}}, "has no payload"},
 		{&wire.Submit{Entries: []evidence.Entry{f.delivery.Ready}}, "is a link header"},
 		{&wire.Submit{Locks: []evidence.Delivery{uncertified, uncertified}}, "does not extend"},

@@ -68,10 +68,15 @@ func addMessage(job *Job, message Message) {
 		job.addDeliveries(message.Locks)
 	case *Block:
 		job.addBlockEntries(message)
+		if proposal := message.GetSelfProposal(); proposal != nil {
+			addMessage(job, proposal)
+		}
 		job.addDeliveries(message.Locks)
 		if message.Previous != nil {
 			job.addCertificate(message.Previous)
 		}
+	case *SelfProposal:
+		job.checks = append(job.checks, message.buildCheck(job.verifier.roster))
 	case *Comparison:
 		addEntries(job, message.Entries)
 	case *Certificate:
@@ -99,7 +104,7 @@ func (j *Job) claimDigest(digest evidence.Digest) bool {
 
 // addBlockEntries needs no claims, because an honest relay proposes each entry once.
 func (j *Job) addBlockEntries(block *Block) {
-	checkCount := len(block.Proposed)
+	checkCount := len(block.Proposed) + 1
 	if block.Previous != nil {
 		checkCount += len(block.Previous.Votes)
 	}

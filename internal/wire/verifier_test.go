@@ -85,6 +85,8 @@ func TestEveryFieldWithSignaturesIsVerified(t *testing.T) {
 		&wire.Block{Locks: forgedLocks},
 		&wire.Supply{Deliveries: []evidence.Delivery{{Link: f.delivery.Link, Certificate: certificate}}},
 		&wire.LockReply{Chain: forgedLocks},
+		wire.NewBlock(f.Roster, 0, testTime, wire.Items{Proposed: []*evidence.Link{f.opening.Link}}),
+		&wire.SelfProposal{Sender: 1, Round: testTime, Signature: f.buildBlock(f.opening.Link).Signature},
 	} {
 		verifier := wire.NewVerifier(f.Roster)
 		for range 2 { // A failure must not enter the cache.
@@ -98,7 +100,7 @@ func TestEveryFieldWithSignaturesIsVerified(t *testing.T) {
 func TestOnlyCertifiedEntriesSkipTheirSignatureCheck(t *testing.T) {
 	f := newFixture()
 	quorumSize := f.GetQuorumSize()
-	requireSignatureCount(t, wire.NewVerifier(f.Roster), f.buildBlock(f.opening.Link, f.delivery.Link), 2)
+	requireSignatureCount(t, wire.NewVerifier(f.Roster), f.buildBlock(f.opening.Link, f.delivery.Link), 3)
 	requireSignatureCount(t, wire.NewVerifier(f.Roster), &wire.Supply{Locks: f.locks}, quorumSize)
 
 	verifier := wire.NewVerifier(f.Roster)

@@ -10,7 +10,7 @@ import (
 // MaxSubmitEntryCount bounds the entries of one Submit.
 const MaxSubmitEntryCount = 128
 
-// Submit hands a sender's own entries to a relay.
+// Submit hands the entries of one sender to a relay or a witness. A witness forwards them in a Submit of its own.
 type Submit struct {
 	Entries []evidence.Entry
 	// Locks are undelivered links of the sender that the relay or its voters may lack.
@@ -20,6 +20,14 @@ type Submit struct {
 // GetKind returns KindSubmit.
 func (*Submit) GetKind() Kind { return KindSubmit }
 
+// GetSender returns the sender of the entries, which have come from the member from.
+func (m *Submit) GetSender(from int) int {
+	if len(m.Entries) == 0 {
+		return from
+	}
+	return m.Entries[0].GetHeader().Sender
+}
+
 // entry count u32 | entries | deliveries
 func (m *Submit) appendFields(buffer []byte) []byte {
 	return evidence.AppendDeliveries(appendEntries(buffer, m.Entries), m.Locks)
@@ -27,13 +35,17 @@ func (m *Submit) appendFields(buffer []byte) []byte {
 
 func (m *Submit) readFields(roster *evidence.Roster, from int, reader *codec.Reader) {
 	m.Entries = codec.ReadList(reader, "entry", MaxSubmitEntryCount, func() evidence.Entry { return readSubject(roster, reader) })
+	if reader.Err() != nil {
+		return
+	}
 	for _, entry := range m.Entries {
-		if sender := entry.GetHeader().Sender; sender != from {
-			reader.Failf("member %d submits an entry of member %d", from, sender)
+		if sender := entry.GetHeader().Sender; sender != m.GetSender(from) {
+			reader.Failf("member %d submits entries of the members %d and %d, expected one", from, m.GetSender(from), sender)
 		}
 	}
 	m.Locks = readLocks(roster, reader)
-	if reader.Err() == nil && slices.ContainsFunc(m.Locks, func(link evidence.Delivery) bool { return link.Ready.Sender != from }) {
+	isForeign := func(link evidence.Delivery) bool { return link.Ready.Sender != from || m.GetSender(from) != from }
+	if reader.Err() == nil && slices.ContainsFunc(m.Locks, isForeign) {
 		reader.Failf("member %d submits a link of another member", from)
 	}
 }

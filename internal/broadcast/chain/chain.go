@@ -61,6 +61,30 @@ func SumPayloadSizes(links []*evidence.Link) (size int64) {
 	return size
 }
 
+// SumEntrySizes returns the payload size of entries.
+func SumEntrySizes(entries []evidence.Entry) (size int64) {
+	for _, entry := range entries {
+		size += GetPayloadSize(entry)
+	}
+	return size
+}
+
+// BuildContinuation returns the links in round that append entries to head. It skips the
+// obsolete entries, and ends before the first other one that can get no link.
+func BuildContinuation(roster *evidence.Roster, head evidence.Head, entries []evidence.Entry, round evidence.Time) (links []*evidence.Link) {
+	for _, entry := range entries {
+		if IsObsolete(head, entry) {
+			continue
+		}
+		link, err := roster.BuildLink(head, entry, round)
+		if err != nil || !link.Extends(head) {
+			break
+		}
+		links, head = append(links, link), link.GetHead()
+	}
+	return links
+}
+
 // EstimateSize returns the encoded size of link if it shares no certificate.
 func EstimateSize(link evidence.Delivery) int64 {
 	size := GetPayloadSize(link.Subject)

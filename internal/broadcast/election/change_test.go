@@ -28,12 +28,6 @@ func (e *testedElection) failRelay() {
 	e.electAnother()
 }
 
-// supportsClaim reports whether the member requests the next term for a claim of claimant.
-func (e *testedElection) supportsClaim(claimant int) bool {
-	e.receive(wire.Term{Requested: e.agreed + 1, IsComplaint: true, IsOmitted: true}, claimant)
-	return e.hasCommitted()
-}
-
 func TestLiarsAndOneHonestComplaintEndNoTerm(t *testing.T) {
 	e := startElection(t)
 	e.exposed = []int{1}
@@ -68,47 +62,6 @@ func TestComplaintOfTermZeroRequestsNothing(t *testing.T) {
 	e.requireRequest(false)
 }
 
-func TestLoneClaimWaitsForOneIntervalAfterAChangeThatAClaimMayHaveCaused(t *testing.T) {
-	for name, change := range map[string]func(*testedElection){
-		"a claim that only others saw": (*testedElection).electAnother,
-		"a claim after the own complaint": func(e *testedElection) {
-			e.HandleBlock(e.GetRelays().Current)
-			e.measureTimeout()
-			e.supportsClaim(5)
-			e.electAnother()
-		},
-	} {
-		t.Run(name, func(t *testing.T) {
-			e := startElection(t)
-			change(e)
-			e.runCycles(1, fastCycle)
-			e.runFor(changeInterval - time.Second)
-			roletest.RequireEqual(t, "support within the interval", e.supportsClaim(6), false)
-			e.runFor(2 * time.Second)
-			roletest.RequireEqual(t, "support after the interval", e.hasCommitted(), true)
-		})
-	}
-}
-
-func TestManyClaimantsAreSupportedRightAfterAChange(t *testing.T) {
-	e := startElection(t)
-	e.electAnother()
-	e.exposed = []int{4}
-	for index := range jointClaimBurst + 1 {
-		roletest.RequireEqual(t, "support of one claimant and an exposed one", e.supportsClaim(4) || e.supportsClaim(5), false)
-		roletest.RequireEqual(t, "support of two claimants", e.supportsClaim(6), index < jointClaimBurst)
-		e.electAnother()
-	}
-}
-
-func TestFailedRelaysLeaveTheBudgetForClaims(t *testing.T) {
-	e := startElection(t)
-	for range jointClaimBurst {
-		e.failRelay()
-	}
-	roletest.RequireEqual(t, "support", e.supportsClaim(6), true)
-}
-
 func TestShortRunOfSilentRelaysLeavesTheTimeout(t *testing.T) {
 	e := startElection(t)
 	initial := e.Member.RelayTimeout
@@ -120,7 +73,7 @@ func TestShortRunOfSilentRelaysLeavesTheTimeout(t *testing.T) {
 	roletest.RequireEqual(t, "timeout after three silent relays", e.Member.RelayTimeout, 2*initial)
 }
 
-func TestChangesForClaimsLeaveTheTimeout(t *testing.T) {
+func TestChangesForOthersLeaveTheTimeout(t *testing.T) {
 	e := startElection(t)
 	initial := e.Member.RelayTimeout
 	for range 20 {
@@ -182,7 +135,7 @@ func TestFastRelayThatStopsIsReplacedSoonerThanItsAllowanceImplies(t *testing.T)
 	roletest.RequireBetween(t, "timeout", e.measureTimeout(), e.Member.RelayTimeout/3, e.Member.RelayTimeout*2/3)
 }
 
-func TestCycleWithinItsLimitCausesNoClaimOfOmission(t *testing.T) {
+func TestCycleWithinItsLimitCausesNoReportOfOmission(t *testing.T) {
 	e := startElection(t)
 	e.RecordLocalTime(2 * time.Millisecond)
 	cycle := e.monitor.getFloor()
@@ -194,12 +147,11 @@ func TestCycleWithinItsLimitCausesNoClaimOfOmission(t *testing.T) {
 	e.requireRequest(false)
 }
 
-func TestClaimAfterARequestKeepsTheRequest(t *testing.T) {
+func TestComplaintAfterARequestKeepsTheRequest(t *testing.T) {
 	e := startElection(t)
-	e.supportsClaim(6)
+	e.receive(wire.Term{Requested: e.agreed + 1}, 4, 5, 6)
 	e.ReportOmission()
 	e.update()
-	roletest.RequireEqual(t, "IsOmitted", e.request.IsOmitted, true)
 	roletest.RequireEqual(t, "request", e.hasCommitted(), true)
 }
 
@@ -228,7 +180,7 @@ func TestNobodyIsOmittedOnSlowLinks(t *testing.T) {
 	e.ReportOmission()
 	e.update()
 	e.requireRequest(false)
-	roletest.RequireEqual(t, "support", e.supportsClaim(6), false)
+	roletest.RequireEqual(t, "witnessed relay", e.GetWitnessedRelay(), local.NoMember)
 }
 
 func TestChallengeEndsOnlyOneTerm(t *testing.T) {
@@ -263,28 +215,6 @@ func TestMemberStaysOmittedThroughFruitlessTerms(t *testing.T) {
 	roletest.RequireEqual(t, "IsLeftOmitted while changes do not help", e.IsLeftOmitted(), false)
 	e.runFor(e.Limits.BlockLifetime)
 	roletest.RequireEqual(t, "IsLeftOmitted later", e.IsLeftOmitted(), true)
-}
-
-func TestNewRelayInheritsNoMissedCertificates(t *testing.T) {
-	e := startElection(t)
-	for range 2 {
-		for range missedCertificateBurst {
-			e.HandleFetchedCertificate(e.GetRelays().Current)
-		}
-		e.update()
-		e.requireRequest(false)
-		e.electAnother()
-	}
-}
-
-func TestClaimantPaysOnlyForTheTermOfItsClaim(t *testing.T) {
-	e := startElection(t)
-	e.supportsClaim(6)
-	for range jointClaimBurst {
-		e.electAnother()
-	}
-	e.runFor(changeInterval)
-	roletest.RequireEqual(t, "support", e.supportsClaim(6), true)
 }
 
 func TestBackoffStaysWhileTheCyclesNeedIt(t *testing.T) {
@@ -365,15 +295,4 @@ func TestCyclesThatWaitForTheirStampsEndNoTerm(t *testing.T) {
 	e.Member.Now.RoundTrip = 100 * time.Microsecond
 	e.runCycles(1000, e.Limits.StampWindow)
 	e.requireRequest(false)
-}
-
-func TestClaimsOfOverAQuarterOfFGetABurstOfChanges(t *testing.T) {
-	e := startElectionOfSize(t, 25)
-	e.electAnother()
-	for index := range changeBurst {
-		first := 4 + 3*index
-		roletest.RequireEqual(t, "support of two claimants", e.supportsClaim(first) || e.supportsClaim(first+1), false)
-		roletest.RequireEqual(t, "support of three claimants", e.supportsClaim(first+2), index < changeBurst-1)
-		e.electAnother()
-	}
 }

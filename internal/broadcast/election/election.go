@@ -6,16 +6,12 @@ import (
 	"time"
 
 	"github.com/hillcrest-clearing/quorate/internal/broadcast/local"
-	"github.com/hillcrest-clearing/quorate/internal/ratelimit"
 	"github.com/hillcrest-clearing/quorate/internal/wire"
 )
 
 const (
 	// maxTermLength is the age at which a relay that may be beaten gets a challenger.
 	maxTermLength = time.Minute
-	// A member is omitted if it has to fetch the relay's certificates more often than once in each
-	// missedCertificateInterval, after missedCertificateBurst times.
-	missedCertificateInterval, missedCertificateBurst = 200 * time.Millisecond, 4
 	// firstTermPeriod is the time in which members that start together request the same first term.
 	firstTermPeriod = time.Hour
 )
@@ -33,16 +29,19 @@ type Ports struct {
 	CanVote, MayDraw func() bool
 	// IsExposed reports whether member is known to be faulty.
 	IsExposed func(member int) bool
+	// AskWitnesses submits this member's oldest undelivered entries to all peers, and returns their size.
+	AskWitnesses func() (size int64)
+	// IsWitnessing reports whether this member times the entries of another sender.
+	IsWitnessing func() bool
 }
 
-// Election decides when this member asks for another relay, and when it supports the request of another.
+// Election decides when this member asks for another relay.
 type Election struct {
 	member  *local.Member
-	canVote func() bool
+	ports   Ports
 	terms   terms
 	monitor monitor
 	prober  prober
-	claims  claimBudget
 	backoff backoff
 	// term and relays are those that this member follows, since startedAt.
 	term      uint64
@@ -52,14 +51,9 @@ type Election struct {
 	agreedAt time.Duration
 	// blockAt is when the relay sent its last block, or local.Never once that has a certificate.
 	blockAt time.Duration
-	// hasFailed is true if this member has found the relay slow, unreachable or exposed.
+	// hasFailed is true while this member complains that the relay is slow, unreachable or exposed.
 	hasFailed bool
-	// isOmissionDeferred is true while a report waits for the result of a probe.
-	isOmissionDeferred bool
-	// omittedAt is when this member reported that it is omitted, or local.Never if it has been served since.
-	omittedAt time.Duration
-
-	missedCertificates ratelimit.Bucket
+	omissions
 
 	// ChangeCount counts the terms that this member has started.
 	ChangeCount uint64
@@ -68,12 +62,12 @@ type Election struct {
 // New returns an Election without a relay.
 func New(member *local.Member, ports Ports) *Election {
 	election := &Election{
-		member: member, canVote: ports.CanVote, terms: newTerms(member, ports.Lottery, ports.MayDraw, ports.IsExposed),
+		member: member, ports: ports, terms: newTerms(member, ports.Lottery, ports.MayDraw, ports.IsExposed),
 		monitor:  newMonitor(member),
 		prober:   prober{member: member, lastPeer: member.Self, starts: make([]probeStart, member.Roster.GetMemberCount())},
 		relays:   Relays{Current: local.NoMember, Successor: local.NoMember, Previous: local.NoMember},
-		agreedAt: local.Never, blockAt: local.Never, omittedAt: local.Never,
-		claims: newClaimBudget(member.Roster), backoff: backoff{member: member},
+		agreedAt: local.Never, blockAt: local.Never,
+		omissions: omissions{fallbackAt: local.Never}, backoff: backoff{member: member},
 	}
 	election.updateTimeout()
 	return election
@@ -89,7 +83,7 @@ func (e *Election) HandleRequest(from int, request *wire.Term) {
 		return
 	}
 	e.terms.handleRequest(from, request)
-	e.considerClaim(from)
+	e.hasSeenComplaint = e.hasSeenComplaint || request.IsComplaint
 }
 
 // MeasureLinks probes this member's links, unless a recent result exists.
@@ -107,22 +101,6 @@ func (e *Election) HandleProbeReply(from int, reply *wire.ProbeReply) {
 			e.ReportOmission()
 		}
 	}
-}
-
-// considerClaim requests the next term on behalf of member, if that claims to be omitted. On slow links every member seems to be.
-func (e *Election) considerClaim(member int) {
-	if !e.isClaiming(member) {
-		return
-	}
-	e.claims.recordClaim(member)
-	if e.member.SpreadTime == 0 && e.claims.maySupport(e.member.Now.Counter, member, e.isClaiming) {
-		e.terms.requestTerm(e.term + 1)
-	}
-}
-
-func (e *Election) isClaiming(member int) bool {
-	request := &e.terms.requests[member]
-	return request.IsOmitted && request.Requested == e.term+1 && !e.terms.isExposed(member)
 }
 
 // RepeatRequest sends peer this member's request, if it has one.
@@ -157,17 +135,9 @@ func (e *Election) HandleCertificate(relay int, isConfirmationDue bool) {
 	}
 }
 
-// HandleFetchedCertificate follows a certificate of relay that this member had to fetch from a peer.
-func (e *Election) HandleFetchedCertificate(relay int) {
-	const burst = missedCertificateBurst * missedCertificateInterval
-	if relay == e.relays.Current && !e.missedCertificates.TryCharge(e.member.Now.Counter, missedCertificateInterval, burst) &&
-		e.terms.mayDraw() {
-		e.ReportOmission()
-	}
-}
-
 // RecordStep ends the wait for one certificate of a small batch, if there is one, and starts the next if isWaiting.
 func (e *Election) RecordStep(isWaiting bool) {
+	e.hasAskedWitnesses = false
 	if e.monitor.finishStep(); isWaiting {
 		e.monitor.step.startedAt = e.member.Now.Counter
 	}
@@ -182,47 +152,18 @@ func (e *Election) ExcusePause(length time.Duration) {
 	e.monitor.excusePause(length)
 }
 
-// ReportOmission asks for another relay on this member's own behalf. It does not depend on MayDraw, so that
-// no peer can keep a sender from its fallback.
-func (e *Election) ReportOmission() {
-	if e.term > 0 && !e.IsTermEnding() && e.canVote() && !e.member.IsRecovering() {
-		if e.isOmissionDeferred = !e.prober.requireResult(); e.isOmissionDeferred {
-			return
-		}
-		e.omittedAt = min(e.omittedAt, e.member.Now.Counter)
-		e.terms.sendComplaint(true)
-	}
-}
-
-// WithdrawOmission follows a certificate of the relay for this member. A request cannot be withdrawn.
-func (e *Election) WithdrawOmission() { e.omittedAt = local.Never }
-
-// IsLeftOmitted reports whether the group has not followed this member's report of its omission. If the
-// relay serves nobody or changes have not helped, the cause may be the network, to which further relays would add load.
-func (e *Election) IsLeftOmitted() bool {
-	now, timeout := e.member.Now.Counter, 2*e.member.RelayTimeout
-	if now-e.monitor.lastCycleAt > timeout || e.member.BackoffCount > 1 {
-		timeout += e.member.Roster.Limits.BlockLifetime
-	}
-	return now-timeout >= e.omittedAt
-}
-
 // GetDeadline returns when Update is next due.
 func (e *Election) GetDeadline() time.Duration {
 	if e.IsTermEnding() {
 		return e.computeHandoverTime()
 	}
-	deadline := local.Never
 	if len(e.prober.pending) > 0 {
-		return deadline
+		return local.Never
 	}
-	if !e.terms.hasAsked() {
-		deadline = e.monitor.getCycleDeadline()
+	if e.terms.hasAsked() {
+		return e.monitor.getStepDeadline()
 	}
-	if e.omittedAt == local.Never || !e.terms.hasAsked() {
-		deadline = min(deadline, e.monitor.getStepDeadline())
-	}
-	return deadline
+	return min(e.monitor.getCycleDeadline(), e.monitor.getStepDeadline())
 }
 
 // Tick runs the timers that need no deadline.
@@ -242,6 +183,9 @@ func (e *Election) Tick() {
 	}
 	e.monitor.expireMeasurements()
 	e.updateTimeout()
+	if e.terms.withdrawExpiredComplaint(); !e.terms.hasAsked() && !e.IsTermEnding() {
+		e.hasFailed, e.isOmitted = false, false
+	}
 	if !e.terms.mayDraw() {
 		return
 	}
@@ -253,10 +197,9 @@ func (e *Election) Tick() {
 		e.terms.queryMissingRequest()
 	case e.IsTermEnding():
 	case relay == local.NoMember || e.member.Now.Counter-e.startedAt > maxTermLength && e.monitor.mayBeBeaten():
-		e.terms.sendComplaint(false)
-	}
-	for member := range e.terms.requests {
-		e.considerClaim(member)
+		e.terms.sendComplaint(e.member.Timing.AnswerWindow)
+	default:
+		e.complainForSenders()
 	}
 }
 
@@ -317,26 +260,22 @@ func (e *Election) judgeRelay() {
 		e.monitor.excusePause(local.Never / 2)
 		return
 	}
-	if !e.hasFailed && (isUnusable || now >= e.monitor.getCycleDeadline() && e.prober.requireResult()) {
+	if isUnusable || now >= e.monitor.getCycleDeadline() && (e.hasFailed || e.prober.requireResult()) {
 		e.hasFailed = true
-		e.terms.sendComplaint(false)
+		e.terms.sendComplaint(e.member.Timing.AnswerWindow)
 	}
 	if now >= e.monitor.getStepDeadline() {
-		e.ReportOmission()
+		e.monitor.step = wait{startedAt: now}
+		e.handleLateStep()
 	}
 }
 
 func (e *Election) startTerm() {
 	wasFruitless := e.monitor.finishTerm()
-	if !wasFruitless {
-		e.omittedAt = local.Never
-	}
+	e.resetOmissions(wasFruitless)
 	e.backoff.finishTerm(e.hasFailed, wasFruitless)
-	if e.term > 0 {
-		e.claims.finishTerm(e.member.Now.Counter, e.hasFailed)
-	}
 	e.term, e.startedAt, e.agreedAt = e.terms.current, e.member.Now.Counter, local.Never
-	e.hasFailed, e.isOmissionDeferred, e.missedCertificates = false, false, ratelimit.Bucket{}
+	e.hasFailed = false
 	e.ChangeCount++
 	e.updateTimeout()
 }

@@ -24,9 +24,10 @@ type testedElection struct {
 	*roletest.Fixture
 	*Election
 	// cannotDraw stops votes and tickets, and isBehind only the tickets.
-	cannotDraw, isBehind bool
-	exposed              []int
-	verifyCount          int
+	cannotDraw, isBehind  bool
+	isWitnessing          bool
+	exposed               []int
+	verifyCount, askCount int
 	// transferTime delays the reply to a padded probe.
 	transferTime time.Duration
 	// agreed is the last term that the peers have started, and request the tested member's last request to all.
@@ -47,6 +48,11 @@ func startElectionOfSize(t *testing.T, memberCount int) *testedElection {
 	e.Election = New(e.Member, Ports{
 		Lottery: e, CanVote: func() bool { return !e.cannotDraw }, MayDraw: func() bool { return !e.cannotDraw && !e.isBehind },
 		IsExposed: func(member int) bool { return slices.Contains(e.exposed, member) },
+		AskWitnesses: func() int64 {
+			e.askCount++
+			return 1
+		},
+		IsWitnessing: func() bool { return e.isWitnessing },
 	})
 	e.runFor(e.Member.Timing.TickInterval)
 	e.agreed = e.request.Requested - 1
@@ -152,7 +158,7 @@ func TestFaultyMembersAloneMoveNoTerm(t *testing.T) {
 func TestRequestsOfExposedAndDisconnectedMembersAreNotJoined(t *testing.T) {
 	e := startElection(t)
 	e.exposed = []int{6}
-	e.receive(wire.Term{Requested: e.agreed + 1, IsOmitted: true, Ticket: buildTicket(6, 0)}, 6)
+	e.receive(wire.Term{Requested: e.agreed + 1, Ticket: buildTicket(6, 0)}, 6)
 	e.receive(wire.Term{Requested: e.agreed + 1}, 4, 5)
 	e.HandleDisconnection(5)
 	e.receive(wire.Term{Requested: e.agreed + 1}, 3)
@@ -220,31 +226,21 @@ func TestRelayIsReplaced(t *testing.T) {
 			e.HandleBlock(roletest.Relay)
 			e.HandleCertificate(roletest.Other, false)
 		},
-		"if it omits this voter": func(e *testedElection) {
-			for range 20 {
-				e.HandleFetchedCertificate(roletest.Relay)
-			}
-		},
+		"if it omits another sender": (*testedElection).ReportOmittedSender,
 	} {
 		t.Run(name, func(t *testing.T) {
 			e := startElection(t)
 			fail(e)
 			e.runFor(100 * time.Millisecond)
 			e.requireRequest(true)
-			roletest.RequireEqual(t, "IsOmitted", e.request.IsOmitted, strings.Contains(name, "this"))
+			roletest.RequireEqual(t, "submission to witnesses", e.askCount > 0, strings.Contains(name, "this"))
 		})
 	}
 }
 
 func TestRelayIsKept(t *testing.T) {
 	for name, run := range map[string]func(*testedElection){
-		"after blocks of another relay": func(e *testedElection) {
-			e.HandleBlock(roletest.Other)
-			for range 20 {
-				e.HandleFetchedCertificate(roletest.Other)
-			}
-		},
-		"after one fetched certificate": func(e *testedElection) { e.HandleFetchedCertificate(roletest.Relay) },
+		"after blocks of another relay": func(e *testedElection) { e.HandleBlock(roletest.Other) },
 		"after a timely delivery": func(e *testedElection) {
 			e.RecordStep(true)
 			e.RecordStep(false)
@@ -327,29 +323,6 @@ func TestTimeoutGrowsWhileRelaysFailAndFallsWithFastCycles(t *testing.T) {
 	roletest.RequireEqual(t, "timeout after fast cycles", e.Member.RelayTimeout, initial)
 }
 
-func TestClaimsOfOmissionAreSupportedWithinBudgets(t *testing.T) {
-	countSupports := func(claimants ...int) (count int) {
-		e := startElection(t)
-		for index := range 100 {
-			e.receive(wire.Term{Requested: e.agreed + 1, IsOmitted: true}, claimants[index%len(claimants)])
-			if e.hasRequested() {
-				count++
-				e.electAnother()
-			}
-			// Otherwise the claims would add up to f+1.
-			e.HandleDisconnection(claimants[index%len(claimants)])
-			e.runFor(time.Second)
-		}
-		e.receive(wire.Term{Requested: e.agreed + 1, IsOmitted: true}, claimants[0])
-		e.runFor(10 * time.Minute)
-		e.requireRequest(true)
-		return count
-	}
-	single := countSupports(6)
-	roletest.RequireBetween(t, "changes for one claimant", single, 1, 8)
-	roletest.RequireBetween(t, "changes for six claimants", countSupports(1, 2, 3, 4, 5, 6), single, 2*single)
-}
-
 func TestMemberIsLeftOmittedUntilTheNextTerm(t *testing.T) {
 	e := startElection(t)
 	e.ReportOmission()
@@ -374,7 +347,6 @@ func TestRequestCarriesTheOwnTicketAndIsSentOnce(t *testing.T) {
 	roletest.RequireSent[*wire.Term](e.Fixture, 0)
 	e.ReportOmission()
 	e.update()
-	roletest.RequireEqual(t, "IsOmitted", e.request.IsOmitted, true)
 	e.ReportOmission()
 	roletest.RequireSent[*wire.Term](e.Fixture, 0)
 }
@@ -393,13 +365,6 @@ func TestLaggingMemberJoinsTheTermThatAnHonestPeerRequests(t *testing.T) {
 	e.receive(wire.Term{Requested: term}, 6)
 	e.runFor(100 * time.Millisecond)
 	roletest.RequireEqual(t, "relay", e.GetRelays().Current, 5)
-}
-
-func TestClaimOfOmissionInAnotherTermIsNotSupported(t *testing.T) {
-	e := startElection(t)
-	e.receive(wire.Term{Requested: e.agreed + 2, IsOmitted: true}, 6)
-	e.runFor(time.Second)
-	e.requireRequest(false)
 }
 
 func TestNewRelayInheritsNoDelay(t *testing.T) {
@@ -504,7 +469,8 @@ func TestMemberThatIsBehindStillReachesItsFallback(t *testing.T) {
 	e := startElection(t)
 	e.isBehind = true
 	e.ReportOmission()
-	e.runFor(2 * e.Limits.BlockLifetime)
+	e.runFor(time.Second)
 	e.requireRequest(true)
+	e.runFor(2*e.Limits.BlockLifetime - time.Second)
 	roletest.RequireEqual(t, "IsLeftOmitted", e.IsLeftOmitted(), true)
 }

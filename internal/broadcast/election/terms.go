@@ -32,6 +32,8 @@ type terms struct {
 	hasForged []bool
 	// askedAt is when this member first sent its ticket for the term of its last message.
 	askedAt time.Duration
+	// complainsUntil is when this member withdraws its complaint.
+	complainsUntil time.Duration
 	// doubtedTerm is current if f+1 known requests have been below it since doubtedAt, and otherwise another value.
 	doubtedTerm uint64
 	doubtedAt   time.Duration
@@ -69,9 +71,18 @@ func (t *terms) getOwnRequest() *wire.Term { return &t.requests[t.member.Self] }
 // hasAsked reports whether this member has complained of the current term, or requested a later one.
 func (t *terms) hasAsked() bool { return t.getOwnRequest().Requested > t.current }
 
-// sendComplaint tells all members that the current relay has failed. If isOmitted, it has failed only this member.
-func (t *terms) sendComplaint(isOmitted bool) {
-	t.sendRequest(wire.Term{Requested: t.current + 1, IsComplaint: true, IsOmitted: isOmitted})
+// sendComplaint tells all members that the current relay has failed. That stands for duration, unless it is renewed.
+func (t *terms) sendComplaint(duration time.Duration) {
+	t.complainsUntil = max(t.complainsUntil, t.member.Now.Counter+duration)
+	t.sendRequest(wire.Term{Requested: t.current + 1, IsComplaint: true})
+}
+
+// withdrawExpiredComplaint keeps the separate delays of a long term from adding up to the threshold, with the complaints of the liars.
+func (t *terms) withdrawExpiredComplaint() {
+	if own := t.getOwnRequest(); own.IsComplaint && t.hasAsked() && t.member.Now.Counter >= t.complainsUntil {
+		*own = wire.Term{Requested: t.current, Ticket: t.winners[0]}
+		t.member.Send(local.AllPeers, new(*own))
+	}
 }
 
 func (t *terms) requestTerm(term uint64) { t.sendRequest(wire.Term{Requested: term}) }
@@ -88,8 +99,7 @@ func (t *terms) queryMissingRequest() {
 func (t *terms) sendRequest(request wire.Term) {
 	own := *t.getOwnRequest()
 	if request.Requested == own.Requested {
-		request.IsComplaint, request.IsOmitted = request.IsComplaint && own.IsComplaint, request.IsOmitted || own.IsOmitted
-		request.Ticket = own.Ticket
+		request.IsComplaint, request.Ticket = request.IsComplaint && own.IsComplaint, own.Ticket
 	}
 	if request.Requested < own.Requested || request == own {
 		return
@@ -147,7 +157,7 @@ func (t *terms) advanceTerm() {
 	if t.winners = [2]*wire.Ticket{t.winners[1]}; agreed != t.current+1 {
 		t.winners[0] = nil
 	}
-	t.current = agreed
+	t.current, t.complainsUntil = agreed, 0
 	clear(t.hasForged)
 	for member := range t.requests {
 		t.considerTicket(member)

@@ -56,7 +56,7 @@ func (b *blockBuilder) buildBlock() *wire.Block {
 	if b.CountItems() == 0 {
 		return nil
 	}
-	return wire.NewBlock(member.Roster, member.Self, b.round, b.Items)
+	return wire.NewBlock(member.Roster, member.Self, b.round, b.Items).SignSelfProposal(member.Roster, member.Signer)
 }
 
 // tryLinkEntry discards an entry that can get no link. It asks the sender for its locks, once for each block, if entry leaves a gap.

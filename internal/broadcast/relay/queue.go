@@ -28,6 +28,8 @@ type submissions struct {
 	// entries are in chain order.
 	entries []evidence.Entry
 	bytes   int64
+	// hasForwardedEntry is true from the arrival of a witness's entry until entries is empty.
+	hasForwardedEntry bool
 	// locks are links that the voters may lack.
 	locks []evidence.Delivery
 	// isStepDue is true if the next block has the step that a lock of the sender needs: its confirmation, or another echo.
@@ -85,18 +87,43 @@ func (q *queue) isRepeating(sender int) bool {
 func (q *queue) addEntry(entry evidence.Entry) {
 	header, size, roster := entry.GetHeader(), chain.GetPayloadSize(entry), q.member.Roster
 	sender := &q.senders[header.Sender]
-	if _, isOpening := entry.(*evidence.Opening); isOpening {
+	if _, isOpening := entry.(*evidence.Opening); isOpening && !sender.hasForwardedEntry {
 		// The link of an earlier entry would exclude the opening entry.
 		for len(sender.entries) > 0 {
 			q.removeFirstEntry(header.Sender)
 		}
 	}
 	isFull := len(sender.entries) >= wire.MaxSubmitEntryCount || sender.bytes+size > roster.Limits.WindowBytes
-	isSame := func(queued evidence.Entry) bool { return queued.GetHeader().Digest == header.Digest }
-	if isFull || slices.ContainsFunc(sender.entries, isSame) ||
-		!q.byteRates[header.Sender].TryCharge(q.member.Now.Counter, chain.ComputeByteCost(roster, size), 2*chain.ComputeByteBurst(roster)) {
-		return
+	if !isFull && !sender.hasEntry(entry) &&
+		q.byteRates[header.Sender].TryCharge(q.member.Now.Counter, chain.ComputeByteCost(roster, size), 2*chain.ComputeByteBurst(roster)) {
+		q.insertEntry(entry)
 	}
+}
+
+// addForwardedEntry takes an entry that fits its sender's window. The sender's own submissions cannot
+// displace it, or a faulty sender could have this relay blamed. They can at most double the size of the queue.
+func (q *queue) addForwardedEntry(entry evidence.Entry) {
+	sender, size := entry.GetHeader().Sender, chain.GetPayloadSize(entry)
+	queued := &q.senders[sender]
+	isFull := len(queued.entries) >= 2*wire.MaxSubmitEntryCount || queued.bytes+size > 2*q.member.Roster.Limits.WindowBytes
+	if !isFull && !queued.hasEntry(entry) && q.admitsRepeat(entry) {
+		q.insertEntry(entry)
+	}
+	queued.hasForwardedEntry = queued.hasForwardedEntry || queued.hasEntry(entry)
+}
+
+// admitsRepeat charges entry's sender if voters have rejected entry before.
+func (q *queue) admitsRepeat(entry evidence.Entry) bool {
+	sender := entry.GetHeader().Sender
+	return !chain.IsObsolete(q.senders[sender].failedHead, entry) || q.tryChargeRepeat(sender, repeatTime, chain.GetPayloadSize(entry))
+}
+
+func (s *submissions) hasEntry(entry evidence.Entry) bool {
+	return slices.ContainsFunc(s.entries, func(queued evidence.Entry) bool { return queued.GetHeader().Digest == entry.GetHeader().Digest })
+}
+
+func (q *queue) insertEntry(entry evidence.Entry) {
+	sender, size := &q.senders[entry.GetHeader().Sender], chain.GetPayloadSize(entry)
 	index, _ := slices.BinarySearchFunc(sender.entries, entry, compareEntries)
 	sender.entries = slices.Insert(sender.entries, index, entry)
 	sender.bytes += size
@@ -120,6 +147,7 @@ func (q *queue) removeFirstEntry(sender int) {
 	queued := &q.senders[sender]
 	size := chain.GetPayloadSize(queued.entries[0])
 	queued.entries, queued.bytes = slices.Delete(queued.entries, 0, 1), queued.bytes-size
+	queued.hasForwardedEntry = queued.hasForwardedEntry && len(queued.entries) > 0
 	q.itemCount, q.bytes = q.itemCount-1, q.bytes-size
 }
 

@@ -115,9 +115,26 @@ func (r *Relay) HandleSubmit(sender int, submit *wire.Submit) {
 		}
 	}
 	for _, entry := range submit.Entries {
-		isRepeated := chain.IsObsolete(target.senders[sender].failedHead, entry)
-		if !isRepeated || target.tryChargeRepeat(sender, repeatTime, chain.GetPayloadSize(entry)) {
+		if target.admitsRepeat(entry) {
 			target.addEntry(entry)
+		}
+	}
+}
+
+// HandleForwarded queues the entries of sender that a witness has forwarded, and times. Any member can
+// forward what it has seen, so only those count that continue sender's chain, and are not in flight.
+func (r *Relay) HandleForwarded(sender int, entries []evidence.Entry) {
+	locks := chain.UnwrapLinks(r.ports.Chains.GetCertified(sender))
+	for _, link := range chain.BuildContinuation(r.member.Roster, r.ports.Chains.GetHead(sender), entries, r.arrivals.getEarliestRound()) {
+		if locks = append(locks, link); !r.isGroupRelay || !chain.FitsWindow(r.member.Roster, locks) {
+			return
+		}
+		isProposed := func(open *tally) bool {
+			return slices.ContainsFunc(open.block.Proposed, func(other *evidence.Link) bool { return other.Ready.Subject == link.Ready.Subject })
+		}
+		if !r.hasOpenProposal(sender) || !slices.ContainsFunc(r.tallies, isProposed) {
+			r.queue.addForwardedEntry(link.Subject)
+			r.idleUntil = 0
 		}
 	}
 }

@@ -18,6 +18,8 @@ const (
 	omittedAttemptCount = 2
 	// selfRelayLifetimeCount is the number of block lifetimes after which a sender that relays for itself tries the group's relay again.
 	selfRelayLifetimeCount = 5
+	// steadyWitnessCount is the number of random peers that get each submission for some time after a late one.
+	steadyWitnessCount = 2
 )
 
 // submitter hands the outstanding entries to the group's relay, and repeats them while there is no progress. If the
@@ -32,6 +34,9 @@ type submitter struct {
 	// attemptCount counts the repetitions since the last progress, and attemptedAt is the time of the later of the two.
 	attemptCount int
 	attemptedAt  time.Duration
+	// Until witnessedUntil, witnesses get each submission. That time quadruples with omissionCount, which counts the reports of this term.
+	witnessedUntil time.Duration
+	omissionCount  int
 	// nextLinksAt is when a relay's next request for links is answered.
 	nextLinksAt time.Duration
 	retryCount  uint64
@@ -52,7 +57,7 @@ func (s *submitter) recordEcho(relay int) {
 
 func (s *submitter) setRelay(relay int) {
 	s.relay, s.isRelayingItself, s.nextLinksAt, s.heldUntil = relay, false, 0, 0
-	s.attemptedAt = s.member.Now.Counter
+	s.attemptedAt, s.witnessedUntil, s.omissionCount = s.member.Now.Counter, 0, 0
 	s.resubmitProposals()
 }
 
@@ -91,7 +96,35 @@ func (s *submitter) submitProposals(attachesLocks bool) {
 		s.ports.Relay.HandleSubmit(s.member.Self, &wire.Submit{Entries: entries, Locks: locks})
 	case s.relay != local.NoMember:
 		s.member.Send(s.relay, &wire.Submit{Entries: entries, Locks: locks})
+		if s.member.Now.Counter < s.witnessedUntil && s.member.SpreadTime == 0 && len(entries) > 0 {
+			s.member.SendToRandomPeers(steadyWitnessCount, &wire.Submit{Entries: s.listOldestEntries()})
+		}
 	}
+}
+
+// listOldestEntries returns the first undelivered entry, and those that follow while all are below chain.BulkBatchSize.
+func (s *submitter) listOldestEntries() (entries []evidence.Entry) {
+	var size int64
+	for _, pending := range s.pipeline.proposals {
+		if size += chain.GetPayloadSize(pending.subject); size >= chain.BulkBatchSize && len(entries) > 0 {
+			break
+		}
+		entries = append(entries, pending.subject)
+	}
+	return entries
+}
+
+// askWitnesses submits the oldest entries to all peers, and returns their size. A relay that serves this member only
+// then would delay every batch, so random witnesses get the next ones too, and each complains if its batch is late.
+func (s *submitter) askWitnesses() (size int64) {
+	entries := s.listOldestEntries()
+	if len(entries) == 0 || s.isRelayingItself {
+		return 0
+	}
+	s.witnessedUntil = s.member.Now.Counter + local.ComputeBackoff(s.member.RelayTimeout, 2*s.omissionCount, time.Hour)
+	s.omissionCount++
+	s.member.Send(local.AllPeers, &wire.Submit{Entries: entries})
+	return chain.SumEntrySizes(entries)
 }
 
 // isHolding lets a small batch leave by itself a few times in a cycle while cycles are short, which shows that the relay and

@@ -71,6 +71,27 @@ func (v *Voter) CanPropose(sender int) bool {
 	return v.isPrivileged(v.state.member.Self, stream) && !v.isPaused(stream)
 }
 
+// SelectEchoable returns the first of entries, of one sender, that this member has not locked and would echo for
+// relay. It charges no rate, and requires half of each burst, since the voters can differ in them.
+func (v *Voter) SelectEchoable(relay int, entries []evidence.Entry) (echoable []evidence.Entry) {
+	member, stream := v.state.member, v.state.streams[entries[0].GetHeader().Sender]
+	roster, now, limits := member.Roster, member.Now, &v.limits[stream.sender]
+	if !v.isPrivileged(relay, stream) || v.isPaused(stream) || limits.byteRate.GetDebt(now.Counter) > chain.ComputeByteBurst(roster) ||
+		limits.openingRate.GetDebt(now.Counter) > openingBurst/2*chain.OpeningInterval {
+		return nil
+	}
+	links := stream.appendLinks(nil, len(stream.locks))
+	for _, link := range chain.BuildContinuation(roster, stream.getHead(len(stream.locks)), entries, now.Time.Latest) {
+		batch := link.GetBatch()
+		if links = append(links, link); !chain.FitsWindow(roster, links) || batch != nil && isAhead(stream, batch, now.Time) {
+			break
+		}
+		v.state.Equivocations.RecordEntry(link.Subject)
+		echoable = append(echoable, link.Subject)
+	}
+	return echoable
+}
+
 // AdmitsEntry reports whether entry, which continues its sender's chain, is within that sender's limits now.
 func (v *Voter) AdmitsEntry(entry evidence.Entry) bool {
 	v.state.Equivocations.RecordEntry(entry)
@@ -86,11 +107,7 @@ func (v *Voter) admitsEntry(stream *stream, entry evidence.Entry, arrival eviden
 	roster, now, limits := v.state.member.Roster, v.state.member.Now.Counter, &v.limits[stream.sender]
 	var isAdmitted bool
 	if batch, isBatch := entry.(*evidence.Batch); isBatch {
-		// The sequence floor of a later recovery is thus above every sequence that the group can have lost.
-		// A head above the time is that of a recovery during which more than f sources were ahead.
-		isAboveTime := batch.GetLastSequence() > evidence.ComputeSequenceLimit(arrival.Earliest) &&
-			stream.delivered.LastSequence <= evidence.ComputeSequenceLimit(arrival.Latest)
-		isAdmitted = !isAboveTime && !isAcceptedAfter(batch, arrival.Latest) &&
+		isAdmitted = !isAhead(stream, batch, arrival) &&
 			limits.byteRate.TryCharge(now, chain.ComputeByteCost(roster, int64(batch.Size)), 2*chain.ComputeByteBurst(roster))
 	} else {
 		isAdmitted = limits.openingRate.TryCharge(now, chain.OpeningInterval, openingBurst*chain.OpeningInterval)
@@ -99,6 +116,13 @@ func (v *Voter) admitsEntry(stream *stream, entry evidence.Entry, arrival eviden
 		seen.admittedAt = arrival.Latest
 	}
 	return isAdmitted
+}
+
+// isAhead reports whether batch has a sequence or an Accepted after arrival. The sequence floor of a later recovery is thus above
+// every sequence that the group can have lost. A head above the time is that of a recovery during which more than f sources were ahead.
+func isAhead(stream *stream, batch *evidence.Batch, arrival evidence.Interval) bool {
+	return batch.GetLastSequence() > evidence.ComputeSequenceLimit(arrival.Earliest) &&
+		stream.delivered.LastSequence <= evidence.ComputeSequenceLimit(arrival.Latest) || isAcceptedAfter(batch, arrival.Latest)
 }
 
 // isAcceptedAfter reports whether a bulletin of batch has an Accepted after latest. Then its sender is faulty, or latest is stale.

@@ -69,8 +69,8 @@ func describeMessage(message wire.Message) string {
 	case *wire.Block:
 		return describeBlock(message)
 	case *wire.Term:
-		return fmt.Sprintf("request for term %d, complaint %t, omitted %t, %s",
-			message.Requested, message.IsComplaint, message.IsOmitted, describeTicket(message.Ticket))
+		return fmt.Sprintf("request for term %d, complaint %t, %s",
+			message.Requested, message.IsComplaint, describeTicket(message.Ticket))
 	case *wire.Vote:
 		return fmt.Sprintf("vote on %x, rejects %08b", message.BlockDigest[:3], message.Vote.Rejected)
 	case *wire.Certificate:

@@ -35,7 +35,6 @@ func (c *batchConcealer) submitHiddenBatch(relay int) {
 // The f members that lack the batches must fetch each link, with a certificate of the relay. The faulty members join every complaint.
 func TestHiddenBatchesReplaceNoHonestRelay(t *testing.T) {
 	const batchCount, batchInterval = 100, 60 * time.Millisecond
-	// A member tolerates 4 missed certificates, and 5 more in each of the 6 seconds.
 	const minFetchCount = 35
 	for _, memberCount := range []int{4, 13} {
 		t.Run(fmt.Sprintf("%d members", memberCount), func(t *testing.T) {
@@ -44,16 +43,11 @@ func TestHiddenBatchesReplaceNoHonestRelay(t *testing.T) {
 			honest, faulty := s.listNextRelays(memberCount - s.roster.GetFaultBound())
 			corruptHosts(faulty, indexSet{}, behaviors{acceptsAll: true})
 			attacker, observer := &batchConcealer{concealer: addConcealer(faulty[0]), honest: honest}, honest[len(honest)-1]
-			// A faulty member's own claim can replace a relay, within the budgets of claims.
-			s.dropsMessage = func(from *host, _ int, message wire.Message) bool {
-				request, isRequest := message.(*wire.Term)
-				return isRequest && request.IsOmitted && !from.isHonest()
-			}
 			attacker.certifyOpening(listMembers(s.roster))
 			s.runFor(time.Second)
 			var claimedTerm uint64
 			s.observeTraffic = func(from *host, message wire.Message) {
-				if request, isRequest := message.(*wire.Term); isRequest && request.IsOmitted && from.isHonest() {
+				if request, isRequest := message.(*wire.Term); isRequest && request.IsComplaint && from.isHonest() {
 					claimedTerm = max(claimedTerm, request.Requested)
 				}
 			}
@@ -68,7 +62,7 @@ func TestHiddenBatchesReplaceNoHonestRelay(t *testing.T) {
 			}
 			after := observer.process.engine.GetCounters()
 			if changeCount := after.TermChanges - before.TermChanges; changeCount > 0 || claimedTerm > 0 {
-				t.Fatalf("the relay changed %d times after claims for term %d, expected no claim and no change", changeCount, claimedTerm)
+				t.Fatalf("the relay changed %d times after complaints for term %d, expected no complaint and no change", changeCount, claimedTerm)
 			}
 			if fetchCount := after.Fetches - before.Fetches; fetchCount < minFetchCount {
 				t.Errorf("%s has fetched %d times, expected at least %d", observer, fetchCount, minFetchCount)
@@ -77,8 +71,8 @@ func TestHiddenBatchesReplaceNoHonestRelay(t *testing.T) {
 	}
 }
 
-// The victim publishes nothing, so only its fetches show the omission.
-func TestRelayThatOmitsAVoterIsReplaced(t *testing.T) {
+func TestVoterThatTheRelayOmitsFollowsItsPeers(t *testing.T) {
+	const maxLag = 300 * time.Millisecond
 	for name, isOmitted := range map[string]func(message wire.Message) bool{
 		"all blocks": func(message wire.Message) bool { return message.GetKind() == wire.KindBlock },
 		"blocks with a batch": func(message wire.Message) bool {
@@ -95,8 +89,11 @@ func TestRelayThatOmitsAVoterIsReplaced(t *testing.T) {
 			s.dropsMessage = func(from *host, to int, message wire.Message) bool {
 				return from == relays[0] && to == victim.member && isOmitted(message)
 			}
-			if s.publishRepeatedly(others[:1], 4, 3*time.Second); s.getRelayHost() == relays[0] {
-				t.Errorf("the relay is still %s, expected another", relays[0])
+			for range 3 * time.Second / maxLag {
+				expected := others[0].disk.heads[others[0].member].Height
+				if s.publishRepeatedly(others[:1], 4, maxLag); victim.disk.heads[others[0].member].Height < expected || !victim.isCurrent() {
+					t.Fatalf("%s has height %d after %s, expected at least %d", victim, victim.disk.heads[others[0].member].Height, maxLag, expected)
+				}
 			}
 		})
 	}

@@ -53,7 +53,7 @@ func (l *liar) filterInput(from int, message wire.Message) bool {
 	}
 	switch message := message.(type) {
 	case *wire.Submit:
-		return !l.censors || !l.victims.containsIndex(from)
+		return !l.censors || !l.victims.containsIndex(message.GetSender(from))
 	case *wire.Block:
 		if l.acceptsAll {
 			l.filterOutput(from, &wire.Vote{BlockDigest: message.Digest, Vote: l.adversary.buildFalseVote(l.member)})
@@ -115,6 +115,8 @@ func (l *liar) filterOutput(to int, message wire.Message) {
 	isRelayed := kind == wire.KindBlock || kind == wire.KindCertificate
 	switch {
 	case l.concealer != nil && isMuted(message):
+	case kind == wire.KindSubmit && l.liesAboutTerms && to == l.process.engine.GetRelays().Current && l.drawChance(2):
+		l.adversary.sendCrafted(l.host, message, slices.Delete(listMembers(l.roster), to, to+1)...)
 	case isRelayed && l.omitsVictims && l.victims.containsIndex(to):
 	case kind == wire.KindCertificate && l.withholdsCertificates && l.drawChance(2):
 	case isRelayed && l.delaysRelay:
@@ -172,7 +174,7 @@ func (l *liar) alterRequest(request wire.Term) *wire.Term {
 	case 0:
 		request.Requested = l.random.Uint64() >> l.random.IntN(64)
 	case 1:
-		request.Requested, request.IsOmitted = request.Requested+1, true
+		request.Requested++
 		request.IsComplaint = request.Requested%2 == 0
 	case 2:
 		request.Ticket = nil

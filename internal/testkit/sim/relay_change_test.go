@@ -76,7 +76,6 @@ func TestEachSilentRelayInARowCostsAboutOneTimeout(t *testing.T) {
 	}
 }
 
-// The budget for lone claims is empty when the censor wins.
 func TestCensorOfManySendersIsReplacedAfterABurstOfChanges(t *testing.T) {
 	const burstChangeCount = 5
 	c := startChangeTrial(t)
@@ -95,7 +94,8 @@ func TestCensorOfManySendersIsReplacedAfterABurstOfChanges(t *testing.T) {
 	}
 	censor := c.hosts[0].process.engine.GetRelays().Current
 	c.dropsMessage = func(from *host, to int, message wire.Message) bool {
-		return to == censor && from.member < c.roster.GetFaultBound() && message.GetKind() == wire.KindSubmit
+		submit, isSubmit := message.(*wire.Submit)
+		return isSubmit && to == censor && submit.GetSender(from.member) < c.roster.GetFaultBound()
 	}
 	if !c.runUntil(time.Second, func() bool { return c.hosts[0].process.engine.GetRelays().Current != censor }) {
 		t.Fatalf("the relay is still the censor %d after 1s, expected another member", censor)

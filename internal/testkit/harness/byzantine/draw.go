@@ -23,7 +23,7 @@ type draws struct {
 	// audience gets the member's ticket if it is the lowest, after a delay of up to maxTicketDelay.
 	audience       []int
 	maxTicketDelay time.Duration
-	// If isFraming, the member claims that each honest relay omits it, from framingAge into its term.
+	// If isFraming, the member complains of each honest relay, and has witnesses time it, from framingAge into its term.
 	isFraming  bool
 	framingAge time.Duration
 
@@ -36,6 +36,8 @@ type draws struct {
 	// lowest is the lowest ticket that was shown for term, or nil. own is nil once it has been shown.
 	lowest, own *wire.Ticket
 	hasFramed   bool
+	// divertedAt is when divertBatch last acted in this term, or zero.
+	divertedAt time.Time
 	// previousRelay cannot win term, so its ticket must not keep the other faulty members from showing theirs. It may be noMember.
 	previousRelay int
 }
@@ -62,11 +64,34 @@ func (m *member) getDraws() *draws {
 // contestDraws tries to become the relay of every term.
 func contestDraws(m *member) { m.getDraws() }
 
-// frameRelays ends the term of each honest relay, so that the faulty members get further draws.
+// frameRelays tries to end the term of each honest relay, so that the faulty members get further draws.
 func frameRelays(m *member) {
 	const ticketSpreadTime = 100 * time.Millisecond
 	d := m.getDraws()
 	d.isFraming, d.framingAge = true, max(d.framingAge, ticketSpreadTime)
+	filterSent(m, d.divertBatch)
+}
+
+// divertBatch keeps one submission in each second from a framed relay, and sends it to all witnesses instead. With the
+// first, it also proposes the batch itself to one of them, which then rejects the relay's link.
+func (d *draws) divertBatch(peer int, submit *wire.Submit) bool {
+	d.mutex.Lock()
+	isFirst := d.divertedAt.IsZero()
+	isDue := d.hasFramed && peer == d.findRelayLocked() && time.Since(d.divertedAt) >= time.Second &&
+		len(submit.Entries) > 0 && submit.GetSender(d.self) == d.self
+	if isDue {
+		d.divertedAt = time.Now()
+	}
+	d.mutex.Unlock()
+	if !isDue {
+		return true
+	}
+	witnesses := d.listHonestPeersWithout(peer)
+	if links := d.buildChain(d.getHead(d.self), d.pickRound(), submit.Entries[0]); isFirst && len(links) > 0 {
+		d.sendMessage(d.buildBlock(links[0].Ready.Time, wire.Items{Proposed: links}), witnesses[d.position%len(witnesses)])
+	}
+	d.sendMessage(&wire.Submit{Entries: submit.Entries}, witnesses...)
+	return false
 }
 
 // withholdTickets shows a winning ticket once an honest relay has taken over. The lowest
@@ -168,7 +193,7 @@ func (d *draws) showTicket() {
 func (d *draws) frameRelay() {
 	if d.isFraming && !d.hasFramed && d.lowest != nil && slices.Contains(d.honest, d.lowest.Member) &&
 		time.Since(d.startedAt) >= d.framingAge {
-		d.sendMessage(&wire.Term{Requested: d.term + 1, IsOmitted: true}, d.peers...)
-		d.hasFramed = true
+		d.sendMessage(&wire.Term{Requested: d.term + 1, IsComplaint: true}, d.peers...)
+		d.hasFramed, d.divertedAt = true, time.Time{}
 	}
 }

@@ -189,7 +189,7 @@ func replayEntries(m *member) {
 	r, expired := &ownRelay{member: m}, &entryLog{}
 	m.actionKinds = []wire.Kind{}
 	filterReceived(m, func(peer int, submit *wire.Submit) bool {
-		return !slices.Contains(m.victims, peer) || r.takeSubmit(peer, submit)
+		return !slices.Contains(m.victims, submit.GetSender(peer)) || r.takeSubmit(peer, submit)
 	})
 	m.runPeriodically(cycleInterval/4, func(int) { r.proposeExpiredBatches(expired) })
 	observeBlocks(m, func(block *wire.Block) {

@@ -85,7 +85,7 @@ func buildInvalidLink(head evidence.Head, round evidence.Time, subject evidence.
 
 // buildBlock returns this member's block of items in round. The voters first take locks.
 func (m *member) buildBlock(round evidence.Time, items wire.Items, locks ...evidence.Delivery) *wire.Block {
-	block := wire.NewBlock(m.roster, m.self, round, items)
+	block := wire.NewBlock(m.roster, m.self, round, items).SignSelfProposal(m.roster, m.key)
 	block.Locks = locks
 	return block
 }

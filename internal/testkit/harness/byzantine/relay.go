@@ -23,9 +23,9 @@ func requestTerms(m *member) {
 	m.runPeriodically(time.Second, func(int) { m.sendMessage(&wire.Term{Requested: evidence.MaxSequence}, m.peers...) })
 }
 
-// censorSenders ignores the entries of f senders, which are too few to replace the relay.
+// censorSenders ignores the entries of f senders, which are too few to replace the relay, whoever forwards them.
 func censorSenders(m *member) {
-	m.incoming = append(m.incoming, dropKinds(m.victims, wire.KindSubmit))
+	filterReceived(m, func(peer int, submit *wire.Submit) bool { return !slices.Contains(m.victims, submit.GetSender(peer)) })
 }
 
 // omitVictims serves just a quorum, and does not help the others to catch up.

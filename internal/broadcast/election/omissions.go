@@ -1,0 +1,120 @@
+package election
+
+import (
+	"time"
+
+	"github.com/hillcrest-clearing/quorate/internal/broadcast/chain"
+	"github.com/hillcrest-clearing/quorate/internal/broadcast/local"
+	"github.com/hillcrest-clearing/quorate/internal/ratelimit"
+)
+
+// A witness cannot know the state of every voter. In case a faulty sender has found a way to make its own entries
+// fail, the complaints of witnesses end one term in each changeInterval, after changeBurst.
+const changeInterval, changeBurst = 10 * time.Second, 4
+
+// omissions is what a member knows of a relay that serves only some senders.
+type omissions struct {
+	// isOmitted is true while this member complains as a sender. isOmissionDeferred is true while that waits for the result of a probe.
+	isOmitted, isOmissionDeferred bool
+	// hasAskedWitnesses is true from this member's report of its omission until its entries make progress.
+	hasAskedWitnesses bool
+	// fallbackAt is when the witnesses should have complained, or local.Never if this member has been served since its report.
+	fallbackAt time.Duration
+	// hasOmittedSender is true while this member's complaint as a witness waits for changes.
+	hasOmittedSender bool
+	hasSeenComplaint bool
+	changes          ratelimit.Bucket
+}
+
+// handleLateStep leaves the question to others if it can, since asking the witnesses costs 2n messages. All members see
+// a late cycle. The witnesses of another late sender replace a relay that omits both, which is worth one more step.
+func (e *Election) handleLateStep() {
+	switch {
+	case e.hasFailed:
+	case e.hasAskedWitnesses || !e.isOmitted && e.ports.IsWitnessing():
+		e.isOmitted = true
+		e.terms.sendComplaint(e.member.Timing.AnswerWindow)
+	default:
+		e.ReportOmission()
+	}
+}
+
+// ReportOmission complains on this member's own behalf, and has the witnesses time its entries. It does not
+// depend on MayDraw, so that no peer can keep a sender from its fallback. On slow links every member seems to be omitted.
+func (e *Election) ReportOmission() {
+	member := e.member
+	if e.term == 0 || e.IsTermEnding() || !e.ports.CanVote() || member.IsRecovering() {
+		return
+	}
+	if e.isOmissionDeferred = !e.prober.requireResult(); e.isOmissionDeferred {
+		return
+	}
+	var witnessTime time.Duration
+	if member.SpreadTime == 0 {
+		_, witnessTime = e.GetWitnessTimeouts(e.ports.AskWitnesses())
+	}
+	e.isOmitted, e.hasAskedWitnesses, e.fallbackAt = true, true, min(e.fallbackAt, member.Now.Counter+witnessTime)
+	e.terms.sendComplaint(member.Timing.AnswerWindow)
+}
+
+// WithdrawOmission follows a certificate of the relay for this member.
+func (e *Election) WithdrawOmission() { e.fallbackAt = local.Never }
+
+// IsLeftOmitted reports whether the group has kept a relay that omits this member. If the
+// relay serves nobody or changes have not helped, the cause may be the network, to which further relays would add load.
+func (e *Election) IsLeftOmitted() bool {
+	now, timeout := e.member.Now.Counter, 2*e.member.RelayTimeout
+	if now-e.monitor.lastCycleAt > timeout || e.member.BackoffCount > 1 {
+		timeout += e.member.Roster.Limits.BlockLifetime
+	}
+	return now-timeout >= e.fallbackAt
+}
+
+// GetWitnessedRelay returns the relay, or local.NoMember while this member cannot judge it.
+func (e *Election) GetWitnessedRelay() int {
+	member := e.member
+	if e.relays.Current == member.Self || e.IsTermEnding() || member.SpreadTime > 0 || member.IsRecovering() || !e.terms.mayDraw() {
+		return local.NoMember
+	}
+	return e.relays.Current
+}
+
+// GetWitnessTimeouts returns the time in which the relay usually delivers entries
+// with size bytes, and that after which it has failed. Bulk data waits for its turn.
+func (e *Election) GetWitnessTimeouts(size int64) (usual, overdue time.Duration) {
+	if usual = e.monitor.getStepAllowance(); size >= chain.BulkBatchSize {
+		usual += e.member.Timing.AnswerWindow / 4
+	}
+	return usual, usual + e.monitor.getUsualCycle() + e.monitor.getLimit()
+}
+
+// ReportOmittedSender follows entries of another sender that this member has forwarded, and that are overdue.
+func (e *Election) ReportOmittedSender() {
+	e.hasOmittedSender = true
+	e.complainForSenders()
+}
+
+// complainForSenders complains for a whole changeInterval. A relay that delays one sender meets other witnesses with each batch.
+func (e *Election) complainForSenders() {
+	if e.hasOmittedSender && e.changes.GetAvailable(e.member.Now.Counter, changeBurst*changeInterval) >= changeInterval {
+		e.hasOmittedSender = false
+		e.terms.sendComplaint(changeInterval)
+	}
+}
+
+// resetOmissions follows the end of a term. It charges a change for which others have complained, unless this member
+// has its own cause. The faulty members need only some of the witnesses, so the budgets of all must empty together.
+func (e *Election) resetOmissions(wasFruitless bool) {
+	if e.hasSeenComplaint && !e.hasFailed && !e.isOmitted {
+		chargeWithinBurst(&e.changes, e.member.Now.Counter, changeInterval, changeBurst)
+	}
+	if !wasFruitless {
+		e.fallbackAt = local.Never
+	}
+	e.omissions = omissions{fallbackAt: e.fallbackAt, changes: e.changes}
+}
+
+// chargeWithinBurst takes one of bucket's burst tokens, each of which returns after interval, or what is left.
+func chargeWithinBurst(bucket *ratelimit.Bucket, now, interval, burst time.Duration) {
+	bucket.Charge(now, min(interval, bucket.GetAvailable(now, burst*interval)))
+}

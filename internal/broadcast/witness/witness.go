@@ -1,0 +1,216 @@
+// Package witness finds out at first hand whether the relay omits a sender. Nobody can tell a sender's claim of that from
+// a lie. So the sender submits its entries to other members, each of which forwards them to the relay and times their delivery.
+package witness
+
+import (
+	"slices"
+	"time"
+
+	"github.com/hillcrest-clearing/quorate/evidence"
+	"github.com/hillcrest-clearing/quorate/internal/broadcast/chain"
+	"github.com/hillcrest-clearing/quorate/internal/broadcast/local"
+	"github.com/hillcrest-clearing/quorate/internal/ratelimit"
+	"github.com/hillcrest-clearing/quorate/internal/wire"
+)
+
+const (
+	// A forwarded submission costs submissionTime, and byteTime for each byte, times the member count. All
+	// witnesses together thus send the relay at most 6,250 submissions or 31 MB a second, after a burst for each sender.
+	submissionTime, byteTime = 160 * time.Microsecond, 32 * time.Nanosecond
+	burstSubmissionCount     = 8
+	// Bulk data is forwarded only while the debts of all senders are below maxBulkDebt.
+	maxBulkDebt = time.Second
+)
+
+// Chains is this member's view of all senders' chains.
+type Chains interface {
+	GetDeliveredHead(sender int) evidence.Head
+	GetCertified(sender int) []evidence.Delivery
+}
+
+// Election has the relay and its timeouts.
+type Election interface {
+	// GetWitnessedRelay returns the relay, or local.NoMember while this member cannot judge it.
+	GetWitnessedRelay() int
+	// GetWitnessTimeouts returns the time after which entries with size bytes are forwarded again, and that after which they are overdue.
+	GetWitnessTimeouts(size int64) (repeatAfter, overdueAfter time.Duration)
+	ReportOmittedSender()
+}
+
+// Ports are the other roles that a Witness uses.
+type Ports struct {
+	Chains   Chains
+	Election Election
+	// SelectEchoable returns the first of entries, of one sender, that this member has not locked and would echo for relay.
+	SelectEchoable func(relay int, entries []evidence.Entry) []evidence.Entry
+	IsExposed      func(member int) bool
+}
+
+// wait lasts from the forwarding of entries, which is not empty, to the delivery of the last.
+type wait struct {
+	sender     int
+	entries    []evidence.Entry
+	startedAt  time.Duration
+	isRepeated bool
+}
+
+// Witness times the relay on behalf of other senders.
+type Witness struct {
+	member *local.Member
+	ports  Ports
+	rates  *ratelimit.FairShare
+	// waits has at most one element for each sender.
+	waits    []*wait
+	deadline time.Duration
+	// selfProposals has, by sender, the one of the highest round that has arrived in this term.
+	selfProposals map[int]*wire.SelfProposal
+	// reportedRounds has, by sender, the round of the last one that this member has sent the relay.
+	reportedRounds map[int]evidence.Time
+}
+
+// New returns a Witness without waits.
+func New(member *local.Member, ports Ports) *Witness {
+	return &Witness{
+		member: member, ports: ports, rates: ratelimit.NewFairShare(member.Roster.GetMemberCount(), 1, 1), deadline: local.Never,
+		selfProposals: map[int]*wire.SelfProposal{}, reportedRounds: map[int]evidence.Time{},
+	}
+}
+
+// StartTerm follows each change of the group's relay.
+func (w *Witness) StartTerm() {
+	w.waits, w.deadline = nil, local.Never
+	clear(w.selfProposals)
+	clear(w.reportedRounds)
+}
+
+// HandleSubmit takes sender's own entries, in chain order. It forwards those that an honest relay would have delivered.
+func (w *Witness) HandleSubmit(sender int, entries []evidence.Entry) {
+	relay := w.ports.Election.GetWitnessedRelay()
+	if relay == local.NoMember || relay == sender {
+		return
+	}
+	if entries = w.selectOutstanding(relay, sender, entries); len(entries) == 0 || !w.tryForward(relay, sender, entries) {
+		return
+	}
+	w.waits = slices.DeleteFunc(w.waits, w.isDelivered)
+	if !slices.ContainsFunc(w.waits, func(other *wait) bool { return other.sender == sender }) {
+		w.waits, w.deadline = append(w.waits, &wait{sender: sender, entries: entries, startedAt: w.member.Now.Counter}), 0
+	}
+}
+
+// selectOutstanding returns those of entries that this member has locked or would echo, or nil if it knows a cause of their delay
+// besides relay. Voters may differ in the locks that came from another relay.
+func (w *Witness) selectOutstanding(relay, sender int, entries []evidence.Entry) (outstanding []evidence.Entry) {
+	if w.findSelfProposal(sender) != nil || w.ports.IsExposed(sender) {
+		return nil
+	}
+	locks := w.ports.Chains.GetCertified(sender)
+	if len(locks) > 0 && locks[len(locks)-1].Certificate.Relay != relay {
+		return nil
+	}
+	for _, entry := range entries {
+		if slices.ContainsFunc(locks, func(lock evidence.Delivery) bool { return lock.Ready.Subject == entry.GetHeader().Digest }) {
+			outstanding = append(outstanding, entry)
+		}
+	}
+	return append(outstanding, w.ports.SelectEchoable(relay, entries)...)
+}
+
+func (w *Witness) tryForward(relay, sender int, entries []evidence.Entry) bool {
+	now, memberCount, size := w.member.Now.Counter, time.Duration(w.member.Roster.GetMemberCount()), chain.SumEntrySizes(entries)
+	if w.rates.GetDebt(now, sender) > burstSubmissionCount*memberCount*submissionTime ||
+		size >= chain.BulkBatchSize && w.rates.GetTotalDebt() > maxBulkDebt {
+		return false
+	}
+	w.rates.Charge(now, sender, memberCount*(submissionTime+time.Duration(size)*byteTime))
+	w.member.Send(relay, &wire.Submit{Entries: entries})
+	return true
+}
+
+func (w *Witness) isDelivered(running *wait) bool {
+	return chain.IsObsolete(w.ports.Chains.GetDeliveredHead(running.sender), running.entries[len(running.entries)-1])
+}
+
+// IsWaiting reports whether this member times the entries of another sender.
+func (w *Witness) IsWaiting() bool {
+	w.waits = slices.DeleteFunc(w.waits, w.isDelivered)
+	return len(w.waits) > 0
+}
+
+// ExcusePause removes a time in which this member did not run from its waits.
+func (w *Witness) ExcusePause(length time.Duration) {
+	for _, running := range w.waits {
+		running.startedAt = min(running.startedAt+length, w.member.Now.Counter)
+	}
+}
+
+// GetDeadline returns when Run is next due.
+func (w *Witness) GetDeadline() time.Duration { return w.deadline }
+
+// Run follows every input. It forwards late entries once more, to which the relay
+// can reply with a self-proposal that it has learned of meanwhile, and reports those that are overdue.
+func (w *Witness) Run() {
+	now, relay := w.member.Now.Counter, w.ports.Election.GetWitnessedRelay()
+	if now < w.deadline {
+		return
+	}
+	w.deadline = local.Never
+	w.waits = slices.DeleteFunc(w.waits, func(running *wait) bool {
+		if relay == local.NoMember || w.isDelivered(running) {
+			return true
+		}
+		repeatAfter, overdueAfter := w.ports.Election.GetWitnessTimeouts(chain.SumEntrySizes(running.entries))
+		if !running.isRepeated && now >= running.startedAt+repeatAfter {
+			running.startedAt, running.isRepeated = now-repeatAfter, true
+			w.member.Send(relay, &wire.Submit{Entries: running.entries[:1]})
+		}
+		dueAt := running.startedAt + repeatAfter
+		if running.isRepeated {
+			dueAt = running.startedAt + overdueAfter
+		}
+		if now < dueAt {
+			w.deadline = min(w.deadline, dueAt)
+		} else if len(w.selectOutstanding(relay, running.sender, running.entries)) > 0 {
+			w.ports.Election.ReportOmittedSender()
+		}
+		return now >= dueAt
+	})
+}
+
+// RecordSelfProposal takes nil, or one from a block of a member that is not the group's relay, or from a peer.
+func (w *Witness) RecordSelfProposal(proposal *wire.SelfProposal) {
+	if proposal == nil {
+		return
+	}
+	if known := w.selfProposals[proposal.Sender]; known == nil || known.Round < proposal.Round {
+		w.selfProposals[proposal.Sender] = proposal
+	}
+}
+
+// findSelfProposal returns nil unless a voter may still exclude the relay from sender's chain. A block
+// can arrive for the voting time after its round, and the exclusion lasts as long.
+func (w *Witness) findSelfProposal(sender int) *wire.SelfProposal {
+	if known := w.selfProposals[sender]; known != nil && known.Round > w.member.Now.Time.Earliest.Add(-2*w.member.Roster.ComputeVotingTime()) {
+		return known
+	}
+	return nil
+}
+
+// HandleForwarded tells peer, which has forwarded entries of sender to this relay, of a self-proposal that can delay them.
+func (w *Witness) HandleForwarded(peer, sender int) {
+	if proposal := w.findSelfProposal(sender); proposal != nil {
+		w.member.Send(peer, proposal)
+	}
+}
+
+// HandleBlock follows a block of relay. It tells relay of the self-proposals for which
+// this member may reject its items, once in half of the voting time for each sender.
+func (w *Witness) HandleBlock(relay int, block *wire.Block) {
+	for index := 0; len(w.selfProposals) > 0 && index < block.CountItems(); index++ {
+		proposal := w.findSelfProposal(block.GetSender(index))
+		if proposal != nil && proposal.Round.Add(-w.member.Roster.ComputeVotingTime()/2) > w.reportedRounds[proposal.Sender] {
+			w.reportedRounds[proposal.Sender] = proposal.Round
+			w.member.Send(relay, proposal)
+		}
+	}
+}

@@ -1,0 +1,131 @@
+package sim
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/hillcrest-clearing/quorate/evidence"
+	"github.com/hillcrest-clearing/quorate/internal/wire"
+)
+
+func isSubmitOf(sender, from *host, message wire.Message) bool {
+	submit, isSubmit := message.(*wire.Submit)
+	return isSubmit && submit.GetSender(from.member) == sender.member
+}
+
+// measureDelivery publishes one bulletin at sender, and returns the time until its delivery there.
+func (s *simulation) measureDelivery(t *testing.T, sender *host, size int) time.Duration {
+	t.Helper()
+	startedAt := s.elapsed
+	if !sender.publish(make([]byte, size)) || !s.runUntil(10*time.Second, func() bool { return !sender.hasPendingBatch() }) {
+		t.Fatalf("%s has not delivered a bulletin of %d bytes within 10s", sender, size)
+	}
+	return s.elapsed - startedAt
+}
+
+// The faulty members never complain.
+func TestCensorOfOneSenderIsReplaced(t *testing.T) {
+	for size, limit := range map[int]time.Duration{4: 300 * time.Millisecond, evidence.MaxBodySize: 3 * time.Second} {
+		s := startSimulationWithLifetime(13, referenceLifetime)
+		faulty, honest := s.listNextRelays(s.roster.GetFaultBound())
+		s.dropsMessage = func(from *host, to int, message wire.Message) bool {
+			term, isTerm := message.(*wire.Term)
+			return to == faulty[0].member && isSubmitOf(honest[0], from, message) || isTerm && term.IsComplaint && slices.Contains(faulty, from)
+		}
+		if delay := s.measureDelivery(t, honest[0], size); delay > limit || s.getRelayHost() == faulty[0] {
+			t.Errorf("%d bytes take %s, and the relay is %s: expected at most %s, and not %s", size, delay, s.getRelayHost(), limit, faulty[0])
+		}
+	}
+}
+
+// The relay takes a submission only once most witnesses have forwarded it.
+func TestCensorThatYieldsToAllWitnessesIsReplaced(t *testing.T) {
+	const maxBatchCount = 20
+	s := startSimulationWithLifetime(13, referenceLifetime)
+	faulty, honest := s.listNextRelays(s.roster.GetFaultBound())
+	var forwarders []*host
+	s.dropsMessage = func(from *host, to int, message wire.Message) bool {
+		if term, isTerm := message.(*wire.Term); isTerm || to != faulty[0].member || !isSubmitOf(honest[0], from, message) {
+			return isTerm && term.IsComplaint && slices.Contains(faulty, from)
+		}
+		if !slices.Contains(forwarders, from) {
+			forwarders = append(forwarders, from)
+		}
+		return len(forwarders) < len(honest)
+	}
+	for count := 0; s.getRelayHost() == faulty[0]; count++ {
+		if forwarders = nil; count == maxBatchCount {
+			t.Fatalf("the relay has delayed %d batches, expected its replacement", count)
+		}
+		s.measureDelivery(t, honest[0], 4)
+	}
+}
+
+func TestSenderThatCannotReachTheRelayIsServedThroughWitnesses(t *testing.T) {
+	const batchCount = 100
+	s := startSimulationWithLifetime(13, referenceLifetime)
+	relays, others := s.listNextRelays(1)
+	usual, lateCount := s.measureDelivery(t, others[0], 4), 0
+	s.dropsMessage = func(from *host, to int, _ wire.Message) bool { return from == others[0] && to == relays[0].member }
+	for range batchCount {
+		if s.measureDelivery(t, others[0], 4) > 3*usual {
+			lateCount++
+		}
+		s.runFor(10 * time.Millisecond)
+	}
+	if lateCount > batchCount/20 || s.getRelayHost() != relays[0] {
+		t.Errorf("%d of %d batches are late, and the relay is %s: expected at most 5%%, and %s", lateCount, batchCount, s.getRelayHost(), relays[0])
+	}
+}
+
+// The faulty members always complain, and never vote. Each attack tries to make the batch that the witnesses time fail at the relay.
+func TestFaultySenderHasNoHonestRelayBlamed(t *testing.T) {
+	type attack func(sender, relay, voter *host, head evidence.Head, batch *evidence.Batch)
+	proposeItself := func(sender, receiver *host, head evidence.Head, batch *evidence.Batch) {
+		link, _ := sender.roster.BuildLink(head, batch, sender.computeTimelyRound())
+		sender.adversary.sendCrafted(sender, wire.NewBlock(sender.roster, sender.member, link.Ready.Time, buildProposal(link)), receiver.member)
+	}
+	for name, prepare := range map[string]attack{
+		"no submission": func(_, _, _ *host, _ evidence.Head, _ *evidence.Batch) {},
+		"a self-proposal to one voter": func(sender, _, voter *host, head evidence.Head, batch *evidence.Batch) {
+			proposeItself(sender, voter, head, batch)
+		},
+		"a self-proposal to the relay": func(sender, relay, _ *host, head evidence.Head, batch *evidence.Batch) {
+			proposeItself(sender, relay, head, batch)
+		},
+		"opening entries that continue no chain": func(sender, relay, _ *host, head evidence.Head, _ *evidence.Batch) {
+			head.Digest[0]++
+			submit := &wire.Submit{Entries: []evidence.Entry{sender.signOpening(head)}}
+			for delay := time.Duration(0); delay < 100*time.Millisecond; delay += 100 * time.Microsecond {
+				sender.schedule(delay, nil, func() { sender.adversary.sendCrafted(sender, submit, relay.member) })
+			}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			s := startSimulationWithLifetime(13, referenceLifetime)
+			honest, faulty := s.listNextRelays(len(s.hosts) - s.roster.GetFaultBound())
+			corruptHosts(faulty, indexSet{}, behaviors{})
+			sender, relay, forwardCount := addConcealer(faulty[0]).host, honest[0], 0
+			s.dropsMessage = func(from *host, _ int, message wire.Message) bool {
+				if term, isTerm := message.(*wire.Term); isTerm && term.IsComplaint && from.isHonest() {
+					t.Fatalf("%s complains of the honest relay", from)
+				}
+				if isSubmitOf(sender, from, message) && from.isHonest() {
+					forwardCount++
+				}
+				return message.GetKind() == wire.KindVote && !from.isHonest()
+			}
+			head := sender.disk.heads[sender.member]
+			batch := sender.signBatch(head, s.getTrueTime(), []byte("halt"))
+			prepare(sender, relay, honest[1], head, batch)
+			for _, witness := range honest[1:] {
+				s.adversary.sendCrafted(sender, &wire.Submit{Entries: []evidence.Entry{batch}}, witness.member)
+			}
+			if s.publishRepeatedly(honest, 4, 2*time.Second); forwardCount < len(honest)-2 {
+				t.Errorf("%d submissions were forwarded, expected at least %d", forwardCount, len(honest)-2)
+			}
+		})
+	}
+}
