@@ -143,7 +143,8 @@ func (v *Voter) appendRivals(rivals []evidence.Delivery, block *wire.Block, send
 	now, isPrivileged := member.Now.Counter, v.isPrivileged(proposer, stream)
 	isOwed := v.limits[sender].rivalRate.GetDebt(now) == 0
 	if !isPrivileged {
-		isOwed = stream.contestedHeight > stream.delivered.Height && v.finisherRates.GetDebt(now, proposer) == 0
+		// The locks of one message count together, or only the first sender of each block would get an answer.
+		isOwed = stream.contestedHeight > stream.delivered.Height && (len(rivals) > 0 || v.finisherRates.GetDebt(now, proposer) == 0)
 	}
 	if proposer == member.Self || !isOwed {
 		return rivals
