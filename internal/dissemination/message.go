@@ -101,7 +101,7 @@ func DecodeEnvelope(roster *evidence.Roster, data []byte) (*Envelope, error) {
 	}
 	envelope.Message = reader.GetRemaining()
 	if kind := wire.Kind(reader.ReadUint8()); kind != wire.KindBlock && kind != wire.KindCertificate &&
-		(kind <= wire.MaxKind || IsOwnKind(kind)) {
+		kind != wire.KindPollCertificate && (kind <= wire.MaxKind || IsOwnKind(kind)) {
 		reader.Failf("message kind is %d, expected a block, a certificate or a time message", kind)
 	}
 	if err := reader.Err(); err != nil {

@@ -382,7 +382,8 @@ func TestEnvelopeHasOnlyBlocksCertificatesAndTimeMessages(t *testing.T) {
 	const firstTimeKind, lastTimeKind = 32, 63
 	for value := range 256 {
 		kind := wire.Kind(value)
-		isExpected := kind == wire.KindBlock || kind == wire.KindCertificate || firstTimeKind <= kind && kind <= lastTimeKind
+		isExpected := kind == wire.KindBlock || kind == wire.KindCertificate || kind == wire.KindPollCertificate ||
+			firstTimeKind <= kind && kind <= lastTimeKind
 		if _, err := DecodeEnvelope(getRoster(61), EncodeEnvelope(&Envelope{Message: []byte{byte(kind)}})); (err == nil) != isExpected {
 			t.Errorf("kind %d gives error %v, expected validity %t", kind, err, isExpected)
 		}

@@ -37,6 +37,7 @@ func TestLatencyOnSeparateMachines(t *testing.T) {
 		maxP99 *= 2
 		g.adversary.corruptMembers(faultyCount)
 		g.senders = slices.DeleteFunc(g.senders, func(h *host) bool { return !g.adversary.isHonestSender(h.member) })
+		g.queuedCounts = g.queuedCounts[:len(g.senders)]
 	}
 	rand.New(rand.NewPCG(*firstSeed, 1)).Shuffle(len(g.senders), func(i, j int) { g.senders[i], g.senders[j] = g.senders[j], g.senders[i] })
 	g.skipsChecks = *largeMemberCount > 0
