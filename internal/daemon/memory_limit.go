@@ -36,6 +36,10 @@ func updateMemoryLimit() {
 		otherBytes -= sample.Value.Uint64()
 	}
 	debug.SetMemoryLimit(max(minMemoryLimit.Load(), int64(otherBytes+liveBytes+liveBytes/garbageDivisor)))
+	runAfterCollection(updateMemoryLimit)
+}
+
+func runAfterCollection(run func()) {
 	// An object with a pointer shares its allocation with no other, so the next collection frees it.
-	runtime.AddCleanup(new(*byte), func(struct{}) { updateMemoryLimit() }, struct{}{})
+	runtime.AddCleanup(new(*byte), func(struct{}) { run() }, struct{}{})
 }

@@ -4,6 +4,7 @@ import (
 	"os"
 	"runtime"
 	"runtime/debug"
+	"runtime/metrics"
 )
 
 const (
@@ -14,9 +15,10 @@ const (
 	// many times a second. memoryLimit makes collection eager again when the heap is large.
 	maxGCPercent = 400
 	memoryLimit  = 160 << 20
-	// The live heap and the stacks grow with the member count, by about 35 kB a member. The percentage falls
-	// in proportion, so the garbage between two collections stays at about 26 MB.
-	gcPercentTimesMembers, minGCPercent = 75_000, 50
+	// The live heap grows with the member count, by about 25 kB a member. The percentage falls in proportion,
+	// but leaves minGarbageBytes between two collections while the heap is still small.
+	gcPercentTimesMembers, minGCPercent = 60_000, 50
+	minGarbageBytes                     = 16 << 20
 	// memoryLimitPerMember leaves the same room above that heap at every member count.
 	memoryLimitPerMember = 56 << 10
 )
@@ -27,9 +29,19 @@ func tuneRuntime(memberCount int) {
 		runtime.GOMAXPROCS(min(runtime.GOMAXPROCS(0), maxThreadCount))
 	}
 	if os.Getenv("GOGC") == "" {
-		debug.SetGCPercent(min(max(gcPercentTimesMembers/memberCount, minGCPercent), maxGCPercent))
+		updateGCPercent(min(max(gcPercentTimesMembers/memberCount, minGCPercent), maxGCPercent))
 	}
 	if os.Getenv("GOMEMLIMIT") == "" {
 		setMemoryLimit(memoryLimit + int64(memberCount)*memoryLimitPerMember)
+	}
+}
+
+// updateGCPercent runs again after each collection, until the live heap is large enough for targetPercent.
+func updateGCPercent(targetPercent int) {
+	live := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
+	metrics.Read(live)
+	percent := int(min(100*minGarbageBytes/max(1, live[0].Value.Uint64()), maxGCPercent))
+	if debug.SetGCPercent(max(percent, targetPercent)); percent > targetPercent {
+		runAfterCollection(func() { updateGCPercent(targetPercent) })
 	}
 }

@@ -6,6 +6,8 @@ import (
 	"os"
 	"syscall"
 	"unsafe"
+
+	"golang.org/x/sys/unix"
 )
 
 // rawConnection reads and writes a non-blocking socket without notifying the Go scheduler of each
@@ -14,6 +16,7 @@ import (
 // poller. It allows one Read and one Write at a time.
 type rawConnection struct {
 	net.Conn
+	descriptor  syscall.RawConn
 	read, write *rawOperation
 }
 
@@ -22,7 +25,7 @@ func WrapConnection(connection net.Conn) net.Conn {
 	if tcpConnection, isTCP := connection.(*net.TCPConn); isTCP {
 		if descriptor, err := tcpConnection.SyscallConn(); err == nil {
 			return &rawConnection{
-				Conn:  connection,
+				Conn: connection, descriptor: descriptor,
 				read:  newRawOperation("read", syscall.SYS_READ, descriptor.Read),
 				write: newRawOperation("write", syscall.SYS_WRITE, descriptor.Write),
 			}
@@ -54,6 +57,23 @@ func (c *rawConnection) TryWrite(buffer []byte) int {
 	byteCount, _ := c.write.transferBytes(buffer)
 	c.write.isNonBlocking = false
 	return byteCount
+}
+
+// WaitForInput implements InputWaiter.
+func (c *rawConnection) WaitForInput() {
+	hasWaited := false
+	// The next Read reports any error. The poller is edge-triggered, so the first call must look for earlier input.
+	_ = c.descriptor.Read(func(descriptor uintptr) (isDone bool) {
+		if hasWaited {
+			return true
+		}
+		hasWaited = true
+		request := unix.PollFd{Fd: int32(descriptor), Events: unix.POLLIN}
+		var timeout unix.Timespec
+		readyCount, _, errno := syscall.RawSyscall6(unix.SYS_PPOLL,
+			uintptr(unsafe.Pointer(&request)), 1, uintptr(unsafe.Pointer(&timeout)), 0, 0, 0)
+		return readyCount != 0 || errno != 0
+	})
 }
 
 // rawOperation is one system call's arguments and results. They are fields, so that a call allocates nothing.

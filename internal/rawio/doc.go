@@ -7,3 +7,9 @@ type NonBlockingWriter interface {
 	// a Write. If the connection is broken it returns 0, and the next Write fails.
 	TryWrite(buffer []byte) int
 }
+
+// InputWaiter is implemented by the result of WrapConnection, where that has an effect.
+type InputWaiter interface {
+	// WaitForInput returns when Read is unlikely to block. It needs little stack and no buffer, and counts as a Read.
+	WaitForInput()
+}

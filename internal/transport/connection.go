@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io"
 	"log/slog"
+	"runtime"
 	"sync"
 	"time"
 )
@@ -23,6 +24,8 @@ type connection struct {
 	// lifetime ends when abort is called, which closes the socket. abort never blocks.
 	lifetime context.Context
 	abort    context.CancelCauseFunc
+	// handleEnd is the reader's last call.
+	handleEnd func(reason error)
 
 	// mutex guards the latest heartbeat of each side. It is acquired after peer.mutex and before queue.mutex.
 	mutex                 sync.Mutex
@@ -46,13 +49,12 @@ func newConnection(ctx context.Context, peer *peer, session session) *connection
 	return c
 }
 
-// runReader reads until the connection ends, and returns the reason.
-func (c *connection) runReader(isSelector bool) error {
-	defer c.queue.close()
+// runReader reads until the connection ends, and then calls handleEnd with the reason, possibly on another goroutine.
+func (c *connection) runReader(isSelector bool) {
 	if isSelector {
 		if _, err := c.stream.Write([]byte{selectionByte}); err != nil {
-			c.abort(err)
-			return c.getCloseReason()
+			c.endReader(err)
+			return
 		}
 	}
 	c.updateHeartbeat(func(beat *heartbeat) { beat.serviceState = c.peer.network.getServiceState() })
@@ -62,12 +64,42 @@ func (c *connection) runReader(isSelector bool) error {
 	c.peer.reportNewConnection()
 	timer.Stop()
 	startWriter()
+	c.markFrameEnd()
+	c.readUntilIdle()
+}
+
+// readUntilIdle leaves the wait for the next frame of a large group to a new goroutine. That has a quarter of the
+// stack that a message needs, and the collector scans it faster.
+func (c *connection) readUntilIdle() {
 	err := readFrames(c, c.peer.network.limits.maxMessageSize, c)
+	if !errors.Is(err, errIdleSocket) {
+		c.endReader(err)
+		return
+	}
+	go func() {
+		c.socket.waitForInput()
+		growStack[[6 << 10]byte]()
+		c.readUntilIdle()
+	}()
+}
+
+func (c *connection) markFrameEnd() { c.socket.mayBeIdle = c.peer.network.limits.releasesIdleStacks }
+
+func (c *connection) endReader(err error) {
 	if errors.Is(err, errMalformedFrame) {
 		c.peer.counters.invalidMessages.Add(1)
 	}
 	c.abort(err)
-	return c.getCloseReason()
+	c.queue.close()
+	c.handleEnd(c.getCloseReason())
+}
+
+// growStack makes the runtime grow a new goroutine's stack beyond the size of Frame while few frames need adjusting.
+//
+//go:noinline
+func growStack[Frame any]() {
+	var frame Frame
+	runtime.KeepAlive(&frame)
 }
 
 func (c *connection) getCloseReason() error {
@@ -79,6 +111,7 @@ func (c *connection) getCloseReason() error {
 }
 
 func (c *connection) receiveMessage(reader io.Reader, messageSize int) error {
+	defer c.markFrameEnd()
 	c.socket.excessBytes -= messageAllowance
 	c.idle.messages.markTransition()
 	defer c.idle.messages.markTransition()

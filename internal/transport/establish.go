@@ -21,6 +21,7 @@ var errRedundantConnection = errors.New("the member already has a connection")
 // establishConnection runs the handshake on tcpConnection and starts its reader, or closes it and
 // records the error. For an inbound connection, dialedMember is unknownMember and target is nil.
 func (n *Network) establishConnection(ctx context.Context, tcpConnection net.Conn, dialedMember int, target *candidate) {
+	growStack[[12 << 10]byte]()
 	handshakeContext, cancel := context.WithTimeout(ctx, n.limits.handshakeTimeout)
 	defer cancel()
 	stopTimeout := context.AfterFunc(handshakeContext, func() { tcpConnection.Close() })

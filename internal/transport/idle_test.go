@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"bytes"
 	"slices"
 	"sync"
 	"testing"
@@ -14,6 +15,7 @@ const neverIdleTickCount = 1 << 30
 func withIdleProbes(meanTickCount int) nodeOption {
 	return withLimits(func(limits *limits) {
 		limits.meanIdleTickCount, limits.tickInterval = meanTickCount, 100*time.Millisecond
+		limits.releasesIdleStacks = true
 	})
 }
 
@@ -114,4 +116,18 @@ func TestMemberThatCannotBeDialedConnectsAfterSettleTime(t *testing.T) {
 	startNode(t, group, 1, withAddress(0, listener.GetListenAddress()),
 		withLimits(func(limits *limits) { limits.settleTime = 50 * time.Millisecond }))
 	listener.waitForLink(t, 1, true)
+}
+
+func TestReaderThatReleasesItsStackKeepsTheOrderAndNoticesTheEnd(t *testing.T) {
+	t.Parallel()
+	nodes := startMesh(t, testroster.NewGroup(2), withIdleProbes(4))
+	var expected [][]byte
+	for index := range 300 {
+		expected = append(expected, generateMessage(byte(index), 1+index*index))
+		waitUntil(t, "Send accepts the message", func() bool { return nodes[0].Send(1, expected[index]) })
+		time.Sleep(time.Duration(index%3) * time.Millisecond)
+	}
+	waitUntil(t, "all messages arrive in order", func() bool { return slices.EqualFunc(nodes[1].getMessages(0), expected, bytes.Equal) })
+	nodes[0].stop()
+	nodes[1].waitForLink(t, 0, false)
 }

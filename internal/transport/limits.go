@@ -64,6 +64,8 @@ type limits struct {
 	// meanIdleTickCount is the mean time after which an unused connection is probed.
 	// If it is 0, every connection carries heartbeats instead. See idleTracker.
 	meanIdleTickCount int
+	// See readUntilIdle.
+	releasesIdleStacks bool
 	// The delay between dials grows from minDialDelay to maxDialDelay, by an eighth each time.
 	minDialDelay, maxDialDelay time.Duration
 	// At most dialSlotCount dials are in progress that are younger than dialSlotTime.
@@ -93,6 +95,7 @@ func computeLimits(roster *evidence.Roster) limits {
 	return limits{
 		maxMessageSize:     computeBufferSize(max(MaxMessageSize, wire.ComputeMaxChainSize(roster))),
 		meanIdleTickCount:  meanIdleTickCount,
+		releasesIdleStacks: roster.IsLargeGroup(),
 		tickInterval:       scaleMilliseconds(125),
 		minDialDelay:       min(scaleMilliseconds(scale*10), scaleMilliseconds(250)),
 		maxDialDelay:       scaleMilliseconds(500),

@@ -69,6 +69,7 @@ func (p *peer) chargeHeartbeat() time.Duration {
 }
 
 func (c *connection) handleHeartbeat(beat heartbeat) {
+	c.markFrameEnd()
 	if delay := c.peer.chargeHeartbeat(); delay > 0 && !wait.ForDuration(c.lifetime, delay) {
 		return
 	}
@@ -152,8 +153,8 @@ func (p *peer) reportReachability() {
 func (p *peer) reportNewConnection() {
 	p.reportMutex.Lock()
 	defer p.reportMutex.Unlock()
-	if p.isReportedReachable {
-		p.isReportedReachable = false
+	if p.isReportedReachable.Load() {
+		p.isReportedReachable.Store(false)
 		p.network.config.HandleReachability(p.index, false)
 	}
 	p.reportConnectivity(true)
@@ -161,10 +162,9 @@ func (p *peer) reportNewConnection() {
 
 // reportConnectivity requires reportMutex.
 func (p *peer) reportConnectivity(isReachable bool) {
-	if isReachable == p.isReportedReachable {
+	if p.isReportedReachable.Swap(isReachable) == isReachable {
 		return
 	}
-	p.isReportedReachable = isReachable
 	if isReachable {
 		p.logEvent(slog.LevelInfo, "peer is reachable")
 	} else {

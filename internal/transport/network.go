@@ -12,7 +12,6 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -166,10 +165,8 @@ func (n *Network) GetListenAddress() string { return n.listener.Addr().String() 
 // connection, the queue is full, or it is empty or above the size limit. See MaxMessageSize.
 func (n *Network) Send(peer int, message []byte) bool { return n.peers[peer].sendMessage(message) }
 
-// IsReachable reports whether a connection to peer carries traffic in both directions. It is false for this member.
-func (n *Network) IsReachable(peer int) bool {
-	return slices.ContainsFunc(n.peers[peer].getConnections(), (*connection).isReachable)
-}
+// IsReachable returns the latest value for HandleReachability. It is false for this member.
+func (n *Network) IsReachable(peer int) bool { return n.peers[peer].isReportedReachable.Load() }
 
 // SendTogether calls send, and writes what is sent to peer meanwhile only afterwards, so that short messages share a packet.
 // The caller's goroutine writes that packet unless another is writing to peer, so the calls for several peers wake no thread.

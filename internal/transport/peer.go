@@ -38,7 +38,7 @@ type peer struct {
 	handleMutex sync.Mutex
 	// reportMutex serializes the calls of HandleReachability and HandleDuplicateKey, and guards the latest values passed to them.
 	reportMutex         sync.Mutex
-	isReportedReachable bool
+	isReportedReachable atomic.Bool
 	isReportedDuplicate bool
 
 	// mutex guards the remaining fields. It is never held during I/O or a callback.
@@ -114,13 +114,15 @@ func (p *peer) addConnection(ctx context.Context, session session, isSelector bo
 	p.connections.Store(&connections)
 	p.counters.connectionCount.Add(1)
 	p.readerCount.Add(1)
-	// A new goroutine does not inherit the stack that the handshake grew.
-	p.network.tasks.Go(func() {
+	p.network.tasks.Add(1)
+	startTime := time.Now()
+	added.handleEnd = func(reason error) {
+		defer p.network.tasks.Done()
 		defer p.readerCount.Add(-1)
-		startTime := time.Now()
-		err := added.runReader(isSelector)
-		p.removeConnection(ctx, added, err, time.Since(startTime))
-	})
+		p.removeConnection(ctx, added, reason, time.Since(startTime))
+	}
+	// A new goroutine does not inherit the stack that the handshake grew.
+	go added.runReader(isSelector)
 	return nil
 }
 

@@ -24,6 +24,7 @@ const (
 // Read reads plaintext. Only the reader calls it.
 func (c *connection) Read(buffer []byte) (int, error) {
 	byteCount, err := c.stream.Read(buffer)
+	c.socket.mayBeIdle = false
 	c.socket.excessBytes -= byteCount + byteCount/plaintextAllowanceDivisor
 	return byteCount, err
 }

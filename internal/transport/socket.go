@@ -3,6 +3,7 @@ package transport
 import (
 	"fmt"
 	"net"
+	"os"
 	"sync"
 	"sync/atomic"
 
@@ -49,6 +50,8 @@ type socket struct {
 	handshakeBytes  int
 	// excessBytes also belongs to it: the bytes read since the last call of paceExcess, less the allowances for their plaintext.
 	excessBytes int
+	// If mayBeIdle, which belongs to it too, Read returns errIdleSocket in place of waiting.
+	mayBeIdle bool
 	// paceExcess is nil until the socket belongs to a connection.
 	paceExcess func(byteCount int) error
 	// isBuffered does not change once a second goroutine uses the socket.
@@ -69,6 +72,9 @@ func (s *socket) Read(buffer []byte) (int, error) {
 	if !s.isAuthenticated {
 		return s.readHandshake(buffer)
 	}
+	if s.mayBeIdle {
+		return 0, errIdleSocket
+	}
 	// TLS reads only once it has passed on all complete records, so their allowances are included.
 	if s.paceExcess != nil {
 		if err := s.paceExcess(s.excessBytes); err != nil {
@@ -80,6 +86,19 @@ func (s *socket) Read(buffer []byte) (int, error) {
 	byteCount, err := s.Conn.Read(buffer)
 	s.excessBytes = byteCount
 	return byteCount, err
+}
+
+// errIdleSocket is temporary, so TLS does not fail later reads with it.
+var errIdleSocket = os.ErrDeadlineExceeded
+
+// waitForInput follows errIdleSocket.
+func (s *socket) waitForInput() {
+	s.mayBeIdle = false
+	if waiter, canWait := s.Conn.(rawio.InputWaiter); canWait {
+		s.reads.markTransition()
+		waiter.WaitForInput()
+		s.reads.markTransition()
+	}
 }
 
 func (s *socket) readHandshake(buffer []byte) (int, error) {
