@@ -11,13 +11,15 @@ const (
 	maxWorkCorrection = 4
 	// roundVerifyFactor is a node's work for one round, in verifications of n signatures: 7/3, rounded up.
 	roundVerifyFactor = 3
+	// delaySmoothingTime is the period over which the delay of the ticks is averaged.
+	delaySmoothingTime = 1500 * time.Millisecond
 	// busyPeriod spans many rounds, since a node on a busy host gets a processor at once for some of them.
 	busyPeriod = time.Minute
 )
 
-// load paces the rounds of a large group by this host's speed. Each node verifies 7n/3 signatures a round,
+// load paces the rounds by this host's speed. Each node verifies 7n/3 signatures a round,
 // so on a busy host overlapping rounds would delay each other, and cause more takeovers. It is measured
-// locally, so a slow opener cannot make a host seem busy. In a small group it stays zero.
+// locally, so a slow opener cannot make a host seem busy. A small group measures only timerDelay.
 type load struct {
 	// verifyTime is the smoothed time in which this node verifies n signatures, waits for a processor included.
 	verifyTime time.Duration
@@ -66,12 +68,11 @@ func (n *Node) recordEchoTime(elapsed time.Duration) {
 
 // recordTimerDelay runs once a tick.
 func (n *Node) recordTimerDelay(delay, now time.Duration) {
-	if n.isSmallGroup() {
-		return
-	}
-	wasBusy := n.isBusy()
-	n.load.timerDelay = (n.load.timerDelay + min(delay, n.timing.phaseTimeout/2)) / 2
-	if 2*n.getProcessorTime() > n.timing.staggerSlot {
+	wasBusy, tickInterval := n.isBusy(), n.timing.tickInterval
+	// With these bounds, one pause of the process makes no host of a small group busy.
+	sample, weight := min(delay, tickInterval/2), min(float64(tickInterval)/float64(delaySmoothingTime), 0.5)
+	n.load.timerDelay += time.Duration(weight * float64(sample-n.load.timerDelay))
+	if !n.isSmallGroup() && 2*n.getProcessorTime() > n.timing.staggerSlot {
 		n.load.busyUntil = now + busyPeriod
 	}
 	if n.trusted.round == nil && (wasBusy || n.isBusy()) {
@@ -104,6 +105,9 @@ func (n *Node) getRoundWorkTime() time.Duration {
 // getProcessorTime estimates the part of a round's duration that processors cause.
 func (n *Node) getProcessorTime() time.Duration {
 	work := roundWorkFactor * max(n.load.verifyTime, n.load.echoTime, n.load.timerDelay)
+	if n.isSmallGroup() && work < n.config.MaxRoundAge/32 {
+		return 0
+	}
 	if 2*work > n.timing.staggerSlot {
 		// The nodes that happen to get a processor early would otherwise open most of the needless rounds.
 		work = max(work, min(n.load.roundTime, maxWorkCorrection*work))
