@@ -89,6 +89,8 @@ func readPreparedScenario(directory string) (*scenario.Scenario, error) {
 func addQuorateFlag(flags *pflag.FlagSet, options *harness.Options) {
 	flags.StringVar(&options.QuorateBinary, "quorate", "",
 		"quorate `binary` that runs the nodes (default: the same daemon, linked into this program)")
+	flags.StringVar(&options.UpgradeBinary, "upgrade-binary", "",
+		"quorate `binary` of the next protocol that the action upgrade stages (default: this program, with that protocol)")
 }
 
 // completeOptions fills the options that no flag sets.

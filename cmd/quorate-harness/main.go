@@ -45,7 +45,7 @@ Exit codes: 0 no violation, 1 a violation, 2 invalid usage or a run that could n
 		SilenceUsage:  true,
 		SilenceErrors: true,
 	}
-	root.AddCommand(newRunCommand(), newSweepCommand(), newTableCommand(), newNodeCommand())
+	root.AddCommand(newRunCommand(), newSweepCommand(), newTableCommand(), newNodeCommand(), newVersionCommand())
 	root.AddCommand(newPrepareCommand(), newReferenceCommand(), newMemberCommand(), newCheckCommand())
 	return root
 }

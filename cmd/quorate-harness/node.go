@@ -5,12 +5,14 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"runtime"
 
 	"github.com/spf13/cobra"
 
 	"github.com/hillcrest-clearing/quorate/internal/config"
 	"github.com/hillcrest-clearing/quorate/internal/daemon"
 	"github.com/hillcrest-clearing/quorate/internal/node"
+	"github.com/hillcrest-clearing/quorate/internal/staging"
 	"github.com/hillcrest-clearing/quorate/internal/testkit/harness/byzantine"
 	"github.com/hillcrest-clearing/quorate/internal/testkit/harness/faultnode"
 )
@@ -18,13 +20,14 @@ import (
 func init() {
 	if len(os.Args) > 1 && os.Args[1] == "node" {
 		daemon.CoarsenTimers()
+		runtime.LockOSThread() // For daemon.ExecuteProgram.
 	}
 }
 
 func newNodeCommand() *cobra.Command {
 	var (
-		configPath, actionLogPath, leaderPath string
-		readsFaults, hasHostFaults            bool
+		configPath, actionLogPath, leaderPath   string
+		readsFaults, hasHostFaults, isCheckOnly bool
 	)
 	command := &cobra.Command{
 		Use:   "node --config FILE",
@@ -32,16 +35,22 @@ func newNodeCommand() *cobra.Command {
 		Long:  `Run one node. The commands run and member start it; it takes every flag of "quorate node".`,
 		Args:  cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
+			if err := daemon.ExecuteStagedProgram(configPath, command.Flags()); err != nil {
+				return err
+			}
 			settings, err := config.LoadNode(configPath, command.Flags())
 			if err != nil {
+				return err
+			} else if isCheckOnly {
+				_, err := daemon.Check(settings)
 				return err
 			}
 			var environment daemon.Environment
 			if !readsFaults {
-				return daemon.Run(command.Context(), settings, environment)
+				return runDaemon(command.Context(), settings, environment, func() error { return nil })
 			}
 			wrapper := byzantine.NewWrapper(command.Context(), actionLogPath)
-			injector, err := faultnode.NewInjector(command.InOrStdin(), command.OutOrStdout(), filepath.Dir(configPath), wrapper.SetRole)
+			injector, err := faultnode.NewInjector(os.Stdin, command.OutOrStdout(), filepath.Dir(configPath), wrapper.SetRole)
 			if err != nil {
 				return err
 			}
@@ -57,7 +66,7 @@ func newNodeCommand() *cobra.Command {
 			}
 			ctx, cancel := context.WithCancelCause(command.Context())
 			go func() { cancel(injector.Run()) }()
-			if err := daemon.Run(ctx, settings, environment); err != nil || command.Context().Err() != nil {
+			if err := runDaemon(ctx, settings, environment, injector.HandOver); err != nil || command.Context().Err() != nil {
 				return err
 			}
 			return errors.Join(errors.New("fault injection failed"), context.Cause(ctx))
@@ -70,7 +79,20 @@ func newNodeCommand() *cobra.Command {
 	flags.StringVar(&leaderPath, "leader-file", os.DevNull, "`file` in which the node keeps the opener of its newest time round")
 	flags.BoolVar(&readsFaults, "read-faults", false, "read faults and a Byzantine role from standard input, one JSON object a line")
 	flags.BoolVar(&hasHostFaults, "host-faults", false, "use the counter and the file system that --read-faults controls, which are slower")
+	flags.BoolVar(&isCheckOnly, "check", false, "check the settings and the data directory, and exit")
 	config.AddNodeFlags(flags)
 	requireFlags(command, "config")
 	return command
+}
+
+// runDaemon is daemon.Run. For an upgrade it calls handOver, and executes the staged program.
+func runDaemon(ctx context.Context, settings *config.Node, environment daemon.Environment, handOver func() error) error {
+	err := daemon.Run(ctx, settings, environment)
+	due, isDue := errors.AsType[*staging.DueError](err)
+	if !isDue {
+		return err
+	} else if err := handOver(); err != nil || ctx.Err() != nil {
+		return err
+	}
+	return daemon.ExecuteProgram(due.Program)
 }

@@ -113,6 +113,9 @@ func (r *runner) applyEvent(ctx context.Context, event *scenario.Event) (err err
 	if event.Action == scenario.ChangeRoster {
 		return r.changeRoster(ctx, event, targets)
 	}
+	if event.Action == scenario.Upgrade {
+		return r.upgradeProtocol(ctx, targets)
+	}
 	if event.Action == scenario.WaitForRecovery {
 		return r.waitForRecovery(ctx)
 	}

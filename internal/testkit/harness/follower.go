@@ -28,22 +28,26 @@ type follower struct {
 	observer *observer.Observer
 }
 
-// startFollower requires that all members are on this machine.
-func (r *runner) startFollower() (*follower, error) {
+// startScenarioFollower starts the one of Scenario.Follower.
+func (r *runner) startScenarioFollower() (*follower, error) {
+	first := r.members[0]
+	return r.startFollower(first, filepath.Join(r.Directory, "follower.log"), []string{
+		"--config", os.DevNull, "--roster-file", localcluster.GetRosterPath(r.Directory),
+		"--data-dir", filepath.Join(r.Directory, followerDirectoryName), "--token-file", first.getPath(keyfile.TokenName),
+	})
+}
+
+// startFollower uses the binary and the token of owner. It requires that all members are on this machine.
+func (r *runner) startFollower(owner *member, logPath string, flags []string) (*follower, error) {
 	port, err := localcluster.FindBasePort(1)
 	if err != nil {
 		return nil, err
 	}
-	first, logPath := r.members[0], filepath.Join(r.Directory, "follower.log")
-	arguments := []string{
-		first.arguments[0], "node", "--config", os.DevNull, "--roster-file", localcluster.GetRosterPath(r.Directory),
-		"--data-dir", filepath.Join(r.Directory, followerDirectoryName), "--api-listen", formatLoopbackAddress(port),
-		"--token-file", first.getPath(keyfile.TokenName),
-	}
+	arguments := append([]string{owner.arguments[0], "node", "--api-listen", formatLoopbackAddress(port)}, flags...)
 	for _, m := range r.members {
 		arguments = append(arguments, "--follow", "http://"+m.observer.GetAddress()+"="+m.getPath(keyfile.TokenName))
 	}
-	started := &follower{observer: r.session.NewObserver(history.FollowerMember, formatLoopbackAddress(port), first.token)}
+	started := &follower{observer: r.session.NewObserver(history.FollowerMember, formatLoopbackAddress(port), owner.token)}
 	started.command = process.Command{
 		Arguments: arguments, LogPath: logPath, NodeCount: r.plan.Nodes, HandleCrash: func(state *os.ProcessState) {
 			r.session.RecordAnomaly(history.FollowerMember, "the process ended by itself with %q: see %s", state, logPath)

@@ -51,6 +51,10 @@ func (r *runner) startGeneration(targets []int) error {
 		}
 		observers = append(observers, m.observer)
 	}
+	// A standby would bring back what the restore gives up, as a member that is left out does.
+	if err := r.tryEachMember((*member).discardStandby); err != nil {
+		return err
+	}
 	r.forEachMember(func(m *member) {
 		m.stopTask(recoveryTask)
 		m.announceDiskLoss()

@@ -56,7 +56,9 @@ func RunLocal(ctx context.Context, plan *scenario.Scenario, options Options, bas
 func RemoveData(directory string, nodeCount int) (err error) {
 	err = os.RemoveAll(filepath.Join(directory, followerDirectoryName))
 	for index := range nodeCount {
-		for _, name := range []string{dataDirectoryName, backupDirectoryName, twinDirectoryName, retiredDirectoryName} {
+		for _, name := range []string{
+			dataDirectoryName, backupDirectoryName, twinDirectoryName, retiredDirectoryName, standbyDirectoryName, upgradeDirectoryName,
+		} {
 			err = errors.Join(err, os.RemoveAll(filepath.Join(localcluster.GetNodeDirectory(directory, index), name)))
 		}
 	}

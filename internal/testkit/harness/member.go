@@ -56,6 +56,8 @@ type member struct {
 	arguments []string
 	// keyArguments select the key and the roster of the next process, once the member has a new key.
 	keyArguments []string
+	// deskToken is the named token that the node has, or empty.
+	deskToken string
 	// lifetime is the context of the member's background tasks.
 	lifetime context.Context
 
@@ -102,6 +104,8 @@ const (
 	durabilityTask
 	twinTask
 	throttleTask
+	standbyTask
+	deskTask
 )
 
 func newMember(ctx context.Context, r *runner, index int) (*member, error) {

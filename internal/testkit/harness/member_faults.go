@@ -2,15 +2,18 @@ package harness
 
 import (
 	"context"
+	"crypto/rand"
 	"os"
 	"slices"
 	"sync"
 	"time"
 
+	"github.com/hillcrest-clearing/quorate/internal/keyfile"
 	"github.com/hillcrest-clearing/quorate/internal/localcluster"
 	"github.com/hillcrest-clearing/quorate/internal/testkit/harness/datadir"
 	"github.com/hillcrest-clearing/quorate/internal/testkit/harness/faultnode"
 	"github.com/hillcrest-clearing/quorate/internal/testkit/harness/history"
+	"github.com/hillcrest-clearing/quorate/internal/testkit/harness/observer"
 	"github.com/hillcrest-clearing/quorate/internal/testkit/harness/process"
 	"github.com/hillcrest-clearing/quorate/internal/testkit/harness/scenario"
 	"github.com/hillcrest-clearing/quorate/internal/wait"
@@ -31,7 +34,7 @@ func (m *member) announceEvent(event *scenario.Event) {
 		m.markByzantine()
 	case event.Action == scenario.Kill && event.Permanent:
 		m.setCondition(history.Removed, true)
-	case event.Action == scenario.Wipe || event.Action == scenario.Restore:
+	case event.Action == scenario.Wipe || event.Action == scenario.Restore || event.Action == scenario.PromoteStandby:
 		m.announceDiskLoss()
 	case event.Action == scenario.DamageFile:
 		m.announceDiskLoss()
@@ -87,6 +90,12 @@ func (m *member) applyEvent(event *scenario.Event, faults scenario.Faults) (err 
 		err = m.takeBackup()
 	case scenario.Restore, scenario.RestoreGroup:
 		err = m.restoreBackup(event)
+	case scenario.StartStandby:
+		err = m.startStandby()
+	case scenario.PromoteStandby:
+		err = m.promoteStandby()
+	case scenario.Desk:
+		m.replaceDeskToken()
 	case scenario.Corrupt:
 		err = datadir.FlipBits(dataDirectory, event.File, m.random)
 	case scenario.DamageFile:
@@ -199,6 +208,16 @@ func (m *member) setPaused(isPaused bool) {
 	} else {
 		running.Resume()
 	}
+}
+
+func (m *member) replaceDeskToken() {
+	desk := observer.Desk{
+		Owner: m.observer, TokenPath: m.getPath(keyfile.TokenName), DataDirectory: m.getPath(dataDirectoryName),
+		IsEnabled: func() bool { return !m.isByzantine.Load() },
+	}
+	previous, token := m.deskToken, rand.Text()
+	m.deskToken = token
+	m.startTask(deskTask, func(ctx context.Context) { desk.Run(ctx, token, previous) })
 }
 
 func (m *member) damageFile() error {

@@ -44,6 +44,8 @@ type Options struct {
 	QuorateBinary string
 	// HarnessBinary runs all members of a scenario with Byzantine members or other faults inside a process.
 	HarnessBinary string
+	// UpgradeBinary is empty, or what the action upgrade stages.
+	UpgradeBinary string
 	Logger        *slog.Logger
 }
 
@@ -196,7 +198,7 @@ func (r *runner) runMembers(ctx context.Context, isLocal []bool, previous *histo
 	}
 	r.recorder.Record(func(h *history.History) { h.Setup = r.setup })
 	if r.plan.Follower && r.plan.ExtendedProbes && r.remoteClock == nil {
-		if r.follower, err = r.startFollower(); err != nil {
+		if r.follower, err = r.startScenarioFollower(); err != nil {
 			return err
 		}
 		defer r.follower.shutDown()
@@ -265,6 +267,10 @@ func (r *runner) Publish(ctx context.Context, sender int, request load.Request) 
 // finishRun repairs all faults and lets every honest member catch up, so that totality can be judged.
 func (r *runner) finishRun(ctx context.Context) error {
 	r.Logger.Info("waiting for every member to catch up")
+	r.forEachMember(func(m *member) {
+		m.stopTask(deskTask)
+		m.stopTask(standbyTask)
+	})
 	if err := r.applyEvent(ctx, &scenario.Event{At: r.plan.Duration, Action: scenario.Repair}); err != nil {
 		return err
 	}

@@ -21,6 +21,7 @@ var operations = map[string]func(*episode){
 	"replace_key":    replaceKey,
 	"replace_member": replaceMember,
 	"restore_group":  restoreGroup,
+	"upgrade":        upgradeProtocol,
 }
 
 // faults overlap freely.
@@ -51,6 +52,10 @@ var faults = map[string]func(*episode){
 		e.addMissingBackups(e.faulty)
 		e.addBoundedFault(scenario.Event{Action: scenario.Restore, MarksOrigin: e.drawBool(), RestoresArchive: e.drawBool()})
 	},
+	"standby": promoteStandby,
+	"desk": func(e *episode) {
+		e.addEvent(e.drawDuration(startWindow), e.drawSubset(e.members), scenario.Event{Action: scenario.Desk})
+	},
 	"source": breakSource,
 	"silent_source": func(e *episode) {
 		e.addUnboundedFault(scenario.Event{Action: scenario.Source, SourceFault: scenario.SourceFault{Silent: true}})
@@ -74,6 +79,13 @@ func breakSource(e *episode) {
 		event.ClaimedError.Duration, event.TwoFaced = drawItem(e, 0, time.Microsecond), e.IntN(4) == 0
 	}
 	e.addBoundedFault(event)
+}
+
+// promoteStandby can promote one that has not caught up.
+func promoteStandby(e *episode) {
+	members := e.drawSubset(e.faulty)
+	e.addEvent(0, members, scenario.Event{Action: scenario.StartStandby})
+	e.addFault(e.drawDuration(startWindow), members, scenario.Event{Action: scenario.PromoteStandby})
 }
 
 // addBackups copies the disks of members at different times up to limit. Those of the faulty members
@@ -115,6 +127,12 @@ func replaceMember(e *episode) {
 		e.addEvent(end, e.faulty, newRosterChange(scenario.AddMember, false))
 		e.addEvent(end+e.drawDuration(time.Second), e.faulty, scenario.Event{Action: scenario.Restart})
 	}
+}
+
+// upgradeProtocol keeps only as many faulty members as an upgrade can do without. They may stage late.
+func upgradeProtocol(e *episode) {
+	e.faulty = e.faulty[:(len(e.faulty)+1)/2]
+	e.addEvent(e.operationAt, e.faulty[:e.IntN(len(e.faulty)+1)], scenario.Event{Action: scenario.Upgrade})
 }
 
 // restoreGroup restores the latest backups, which can be those of an earlier restore, and starts the nodes in any order.

@@ -14,6 +14,7 @@ func expandAllNames(t *testing.T, nodeCount int, seed uint64) *scenario.Scenario
 	t.Helper()
 	plan := scenario.NewDefault()
 	plan.Nodes, plan.Seed, plan.Draw = nodeCount, seed, draw.ListNames()
+	plan.ExtendedProbes = true
 	if err := draw.ExpandScenario(plan); err != nil {
 		t.Fatalf("%d nodes, seed %d: %v", nodeCount, seed, err)
 	}

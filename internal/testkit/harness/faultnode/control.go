@@ -4,12 +4,15 @@ package faultnode
 
 import (
 	"bufio"
+	"errors"
 	"fmt"
 	"io"
 	"os"
+	"sync"
 	"syscall"
 
 	"github.com/go-json-experiment/json"
+	"golang.org/x/sys/unix"
 
 	"github.com/hillcrest-clearing/quorate/internal/testkit/harness/scenario"
 )
@@ -57,17 +60,30 @@ type Injector struct {
 	FS      *FS
 
 	setRole          SetRoleFunc
+	input            *os.File
 	commands         *bufio.Reader
 	acknowledgements io.Writer
+
+	// mutex is held from the read of a command to its acknowledgement. lasting is the part of the last one that stays in force.
+	mutex   sync.Mutex
+	lasting Faults
 }
+
+// inheritedVariable passes the faults in force to the program that replaces this one.
+const inheritedVariable = "QUORATE_HARNESS_FAULTS"
 
 // NewInjector applies the first command, so that a node can start with faults in force.
 // The process reports its injected disk errors in markerDirectory: see TakeMarker.
-func NewInjector(commands io.Reader, acknowledgements io.Writer, markerDirectory string, setRole SetRoleFunc) (*Injector, error) {
+func NewInjector(commands *os.File, acknowledgements io.Writer, markerDirectory string, setRole SetRoleFunc) (*Injector, error) {
 	injector := &Injector{
-		Counter: NewCounter(), FS: NewFS(), setRole: setRole, commands: bufio.NewReader(commands), acknowledgements: acknowledgements,
+		Counter: NewCounter(), FS: NewFS(), setRole: setRole,
+		input: commands, commands: bufio.NewReader(commands), acknowledgements: acknowledgements,
 	}
 	injector.FS.markerDirectory = markerDirectory
+	if inherited := os.Getenv(inheritedVariable); inherited != "" {
+		_, err := injector.applyFaults([]byte(inherited))
+		return injector, err
+	}
 	return injector, injector.applyCommand()
 }
 
@@ -80,17 +96,42 @@ func (i *Injector) Run() error {
 	}
 }
 
+// HandOver leaves all further commands, and the faults in force, to the program that this process executes next.
+func (i *Injector) HandOver() error {
+	i.mutex.Lock()
+	text, err := json.Marshal(i.lasting)
+	return errors.Join(err, os.Setenv(inheritedVariable, string(text)))
+}
+
 func (i *Injector) applyCommand() error {
-	var faults Faults
-	line, err := i.commands.ReadBytes('\n')
-	if err == nil {
-		err = json.Unmarshal(line, &faults)
+	// A read could take a command from the next program. The harness sends one at a time, so commands buffers no other.
+	for err := error(unix.EINTR); errors.Is(err, unix.EINTR); {
+		_, err = unix.Poll([]unix.PollFd{{Fd: int32(i.input.Fd()), Events: unix.POLLIN}}, -1)
 	}
+	i.mutex.Lock()
+	defer i.mutex.Unlock()
+	line, err := i.commands.ReadBytes('\n')
 	if err != nil {
 		return fmt.Errorf("read faults from standard input: %w", err)
 	}
-	if err := i.setRole(faults.Role, faults.ShouldReveal); err != nil {
+	faults, err := i.applyFaults(line)
+	if err == nil {
+		_, err = i.acknowledgements.Write([]byte{'\n'})
+	}
+	if err != nil || !faults.ShouldCutPower {
 		return err
+	}
+	return syscall.Kill(os.Getpid(), syscall.SIGKILL)
+}
+
+func (i *Injector) applyFaults(text []byte) (faults Faults, err error) {
+	if err := json.Unmarshal(text, &faults); err != nil {
+		return faults, fmt.Errorf("parse faults: %w", err)
+	}
+	i.lasting = faults
+	i.lasting.ShouldFailSync, i.lasting.ShouldReveal = false, false
+	if err := i.setRole(faults.Role, faults.ShouldReveal); err != nil {
+		return faults, err
 	}
 	if faults.IsCounterFrozen {
 		i.Counter.SetRate(0)
@@ -103,12 +144,9 @@ func (i *Injector) applyCommand() error {
 	}
 	if faults.ShouldCutPower {
 		if err := i.FS.CutPower(); err != nil {
-			return err
+			return faults, err
 		}
 	}
 	i.FS.SetSyncStalled(faults.IsSyncStalled) // after the power is cut, so that no stalled sync completes
-	if _, err := i.acknowledgements.Write([]byte{'\n'}); err != nil || !faults.ShouldCutPower {
-		return err
-	}
-	return syscall.Kill(os.Getpid(), syscall.SIGKILL)
+	return faults, nil
 }

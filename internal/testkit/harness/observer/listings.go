@@ -47,7 +47,7 @@ func (o *Observer) encodeQuery(listing *history.Listing) url.Values {
 	if listing.Sender != history.AllSenders {
 		query.Set("sender", o.Roster.Members[listing.Sender].Name)
 	}
-	if listing.Topic != "" {
+	if listing.Topic != o.readTopic {
 		query.Set("topic", listing.Topic)
 	}
 	if listing.TopicPrefix != "" {
@@ -143,6 +143,7 @@ func (o *Observer) probeTimeOrder(ctx context.Context, random *rand.Rand) {
 
 // searchRecords reads all pages of the search that listing describes, and reports whether the node served them.
 func (o *Observer) searchRecords(ctx context.Context, listing history.Listing, pageSize int) bool {
+	o.applyReadTopic(&listing.Filter)
 	query, generation := o.encodeQuery(&listing), o.generationStart.Load()
 	query.Set("limit", strconv.Itoa(pageSize))
 	listing.Kind, listing.Path = cmp.Or(listing.Kind, history.Search), "/v1/bulletins?"+query.Encode()
@@ -235,6 +236,7 @@ func (o *Observer) probeReplay(ctx context.Context, random *rand.Rand) {
 	case 3:
 		listing.TimeRange = &evidence.Interval{Earliest: o.drawTimeRange(random).Earliest, Latest: math.MaxInt64}
 	}
+	o.applyReadTopic(&listing.Filter)
 	query := o.encodeQuery(&listing)
 	if start.member == o.member {
 		listing.CursorAt = start.issuedAt

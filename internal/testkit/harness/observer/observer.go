@@ -19,6 +19,8 @@ type Observer struct {
 	*Session
 	member int
 	client httpClient
+	// readTopic is empty, or the only topic that the token may read.
+	readTopic string
 	// confirmed holds the highest sequences that the node has streamed or acknowledged.
 	confirmed    heads
 	subscription atomic.Pointer[subscription]

@@ -2,6 +2,7 @@ package observer
 
 import (
 	"context"
+	"fmt"
 
 	"github.com/hillcrest-clearing/quorate/client"
 	"github.com/hillcrest-clearing/quorate/evidence"
@@ -16,6 +17,12 @@ func (o *Observer) ApplyRoster(ctx context.Context, successor *evidence.RosterFi
 	}
 	exchange, _ := o.exchangeRequest(ctx, "/v1/roster?timeout=100ms", text, func([]byte) error { return nil })
 	return exchange, nil
+}
+
+// ApplyUpgrade starts the change to protocol, and waits for the adoption only briefly.
+func (o *Observer) ApplyUpgrade(ctx context.Context, protocol uint64) history.Exchange {
+	exchange, _ := o.exchangeRequest(ctx, fmt.Sprint("/v1/upgrade?timeout=300ms&protocol=", protocol), []byte{}, func([]byte) error { return nil })
+	return exchange
 }
 
 // ReadEpoch returns the node's epoch and the digest of its roster, or 0.

@@ -38,6 +38,10 @@ const (
 	Byzantine       Action = "byzantine"
 	Reveal          Action = "reveal"
 	ChangeRoster    Action = "change_roster"
+	Upgrade         Action = "upgrade"
+	StartStandby    Action = "start_standby"
+	PromoteStandby  Action = "promote_standby"
+	Desk            Action = "desk"
 	Restart         Action = "restart"
 	Repair          Action = "repair"
 )
@@ -45,7 +49,7 @@ const (
 var actions = []Action{
 	Kill, PowerLoss, Wipe, Backup, Restore, Corrupt, Pause, Freeze, Partition, Slow,
 	StallSubscriber, Twin, Source, Counter, FillDisk, FailSync, StallSync, External, Throttle, Byzantine, Reveal, Restart, Repair,
-	ChangeRoster, RestoreGroup, WaitForRecovery, DamageFile,
+	ChangeRoster, RestoreGroup, WaitForRecovery, DamageFile, Upgrade, StartStandby, PromoteStandby, Desk,
 }
 
 // maxCorrectDriftPPM is the max_drift_ppm of a test cluster.
@@ -54,9 +58,9 @@ const maxCorrectDriftPPM = 200
 // GetFault returns the lasting fault that a leaves behind, or "".
 func (a Action) GetFault() Action {
 	switch a {
-	case PowerLoss, Wipe, Restore, RestoreGroup, DamageFile:
+	case PowerLoss, Wipe, Restore, RestoreGroup, DamageFile, PromoteStandby:
 		return Kill
-	case Backup, Corrupt, FailSync, Reveal, ChangeRoster, Restart, Repair, WaitForRecovery:
+	case Backup, Corrupt, FailSync, Reveal, ChangeRoster, Restart, Repair, WaitForRecovery, Upgrade, StartStandby, Desk:
 		return ""
 	default:
 		return a
@@ -193,7 +197,7 @@ func (e *Event) IsDisruptive() bool {
 
 // LosesData reports whether the targets of e can lose or withhold what they have stored.
 func (e *Event) LosesData() bool {
-	return slices.Contains([]Action{Wipe, Restore, Corrupt, DamageFile, Byzantine}, e.Action)
+	return slices.Contains([]Action{Wipe, Restore, Corrupt, DamageFile, PromoteStandby, Byzantine}, e.Action)
 }
 
 // Describe returns the action of e, with the setting that distinguishes its variants.

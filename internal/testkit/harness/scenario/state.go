@@ -129,6 +129,8 @@ func (s *State) selectTargets(event *Event, currentRelay int) []int {
 	case event.Group != "":
 		group := s.groups[event.Group]
 		return group[:min(len(group), event.Count.Evaluate(len(s.faults)))]
+	case event.Count.IsZero() && event.Action == Upgrade:
+		return nil
 	case event.Count.IsZero() && event.Relay:
 		return []int{currentRelay}
 	case event.Count.IsZero():

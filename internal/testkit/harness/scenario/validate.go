@@ -114,6 +114,8 @@ func (s *Scenario) validateEvent(event *Event, groups map[string]bool) error {
 		return fmt.Errorf("behavior is %q, expected a name on %q and on no other action", event.Behavior, Byzantine)
 	case event.Action == Byzantine && max(count, len(event.Members)) > FaultBound.Evaluate(s.Nodes):
 		return fmt.Errorf("it has %d targets, expected at most f = %d", max(count, len(event.Members)), FaultBound.Evaluate(s.Nodes))
+	case (event.Action == Desk || event.Action == StartStandby) && !s.ExtendedProbes:
+		return errors.New("extended_probes is false, expected true with this action")
 	case event.Action == Throttle && (event.Percent < 1 || event.Percent > 99):
 		return fmt.Errorf("percent is %d, expected 1 to 99", event.Percent)
 	case event.Fault != "" && (!slices.Contains(actions, event.Fault) || event.Fault.GetFault() == ""):
@@ -123,7 +125,7 @@ func (s *Scenario) validateEvent(event *Event, groups map[string]bool) error {
 	case len(event.Members) > 0 && hasSelector:
 		return errors.New("members excludes group, count and relay")
 	case len(event.Members) == 0 && !hasSelector &&
-		!slices.Contains([]Action{Repair, Restart, RestoreGroup, WaitForRecovery}, event.Action):
+		!slices.Contains([]Action{Repair, Restart, RestoreGroup, WaitForRecovery, Upgrade}, event.Action):
 		return errors.New("no targets: set members, group, count or relay")
 	case event.Group != "" && !groups[event.Group]:
 		return fmt.Errorf("group is %q, expected the name of an earlier event or a behavior, or %q", event.Group, VictimGroup)
