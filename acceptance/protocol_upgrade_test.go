@@ -52,7 +52,8 @@ func (n *node) waitForUpgradeStates(t *testing.T, expected ...string) {
 	waitUntil(t, fmt.Sprint("the states of the upgrade are ", expected), func() bool {
 		var status struct{ Members []struct{ State string } }
 		requireNoError(t, json.Unmarshal([]byte(runCommand(t, 0, n.addConnectionFlags("upgrade", "status", "--json")...)), &status))
-		return slices.EqualFunc(status.Members, expected, func(member struct{ State string }, state string) bool { return member.State == state })
+		return slices.EqualFunc(status.Members, expected,
+			func(member struct{ State string }, state string) bool { return member.State == state })
 	})
 }
 
@@ -79,6 +80,25 @@ func applyUpgrade(t *testing.T, n *node, protocol int) {
 		exitCode, _, _ := captureCommand(t, n.addConnectionFlags("upgrade", "apply", "--protocol", strconv.Itoa(protocol))...)
 		return exitCode == 0
 	})
+}
+
+// requirePublishesDuring runs `quorate publish`, which retries by id, again and again at n while change runs.
+func requirePublishesDuring(t *testing.T, w *workload, n *node, change func()) {
+	t.Helper()
+	ctx, cancel := context.WithCancel(t.Context())
+	var publisher sync.WaitGroup
+	publisher.Go(func() {
+		for ctx.Err() == nil {
+			body, sendTime := newBody(), getTrueTime()
+			if exitCode, _, stderr := captureCommand(t, n.addConnectionFlags("publish", body)...); exitCode != 0 {
+				t.Errorf("publish exits with %d, expected 0: %s", exitCode, stderr)
+			}
+			w.addAttempt(response{status: http.StatusCreated, sendTime: sendTime, receiveTime: getTrueTime()}, body)
+		}
+	})
+	defer publisher.Wait()
+	defer cancel()
+	change()
 }
 
 func TestBuildsOfOneProtocolMixAndRollBack(t *testing.T) {
@@ -120,16 +140,17 @@ func TestStagedUpgradeUnderLoad(t *testing.T) {
 	waitUntil(t, "apply counts neither file", func() bool {
 		exitCode, _, stderr := captureCommand(t, first.addConnectionFlags("upgrade", "apply")...)
 		checkEqual(t, "exit code of apply", exitCode, 1)
-		return strings.Contains(stderr, fmt.Sprintf("4 voting members have staged a usable binary of protocol %d, expected at least 6", protocol))
+		return strings.Contains(stderr,
+			fmt.Sprintf("4 voting members have staged a usable binary of protocol %d, expected at least 6", protocol))
 	})
 	first.waitForUpgradeStates(t, "staged", "staged", "staged", "staged", "unusable", "not_staged", "not_staged")
 	changed.waitForProblem(t, "staged_binary_unusable")
 	stageBinary(t, later, changed, missing)
 
-	t.Log("pause:", measurePause(t, w, first, func() {
+	requirePublishesDuring(t, w, first, func() {
 		applyUpgrade(t, unstaged, protocol)
 		waitForProtocol(t, protocol, c.nodes[:6]...)
-	}))
+	})
 	applyUpgrade(t, first, protocol)
 	for range 2 {
 		unstaged.waitForProblem(t, "upgrade_required")
@@ -167,7 +188,8 @@ func TestUpgradesSurviveKillsAtEachStep(t *testing.T) {
 	c := startCluster(t, 4)
 	w := startWorkload(t, c, 200*time.Millisecond)
 	defer w.reportViolations(t)
-	for index, message := range []string{"sealed the epoch", "the group has adopted a roster", "executing the staged binary", "node started"} {
+	messages := []string{"sealed the epoch", "the group has adopted a roster", "executing the staged binary", "node started"}
+	for index, message := range messages {
 		later, protocol := buildLaterBinary(t, index+1)
 		stageBinary(t, later, c.nodes...)
 		c.nodes[0].waitForUpgradeStates(t, "staged", "staged", "staged", "staged")
@@ -208,13 +230,16 @@ func TestMembersThatMissAnUpgradeJoinIt(t *testing.T) {
 	}
 	wipeLate := func() { requireNoError(t, os.RemoveAll(late.getPath("data"))) }
 
+	staged, unstaged := startFollower(t, c, "staged", first), startFollower(t, c, "unstaged", first)
+	stageBinary(t, later, staged)
+
 	// Its operator installs the binary too early.
 	restartLate(later, func() {})
 	late.waitForProblem(t, "upgrade_pending")
 	stageBinary(t, later, c.nodes[:3]...)
 	applyUpgrade(t, first, protocol)
-	waitForProtocol(t, protocol, c.nodes[:3]...)
-	waitForEpoch(t, 2, late)
+	waitForProtocol(t, protocol, first, staged)
+	waitForEpoch(t, 2, late, unstaged)
 
 	// An empty disk knows only the first roster, with either binary.
 	restartLate(later, wipeLate)
@@ -232,6 +257,9 @@ func TestMembersThatMissAnUpgradeJoinIt(t *testing.T) {
 	waitForProtocol(t, protocol, c.nodes[:3]...)
 	signalNodes(syscall.SIGCONT, late)
 	waitForProtocol(t, protocol, late)
+	last := late.publishBulletin(t, object{"body": "last"}, http.StatusCreated)
+	staged.waitForRecords(t, early, last)
+	unstaged.waitForRecords(t, early, last)
 	terminateNode(t, late)
 }
 
@@ -241,7 +269,8 @@ func TestStageRefusesUnusableBinaries(t *testing.T) {
 	c := startCluster(t, 1)
 	n := c.nodes[0]
 	writeScript := func(protocol int) string {
-		const script = "#!/bin/sh\n[ $1 = version ] && echo '{\"release\": \"v9\", \"protocol\": %d}' && exit\necho unknown key >&2\nexit 2\n"
+		const script = "#!/bin/sh\n[ $1 = version ] && echo '{\"release\": \"v9\", \"protocol\": %d}' && exit\n" +
+			"echo unknown key >&2\nexit 2\n"
 		return writeTemporaryFile(t, fmt.Appendf(nil, script, protocol))
 	}
 	for expected, path := range map[string]string{
@@ -252,6 +281,7 @@ func TestStageRefusesUnusableBinaries(t *testing.T) {
 	} {
 		checkCommandError(t, 1, expected, "upgrade", "stage", path, "--config", n.getPath("config.toml"))
 	}
+	checkCommandError(t, 2, "read settings", "upgrade", "stage", binaryPath, "--config", n.getPath("absent"))
 	files, _ := filepath.Glob(n.getPath("upgrade/*"))
 	checkEqual(t, "files in upgrade_dir", len(files), 0)
 

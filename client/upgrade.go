@@ -50,6 +50,7 @@ func (c *Client) GetUpgradeStatus(ctx context.Context) (*UpgradeStatus, error) {
 // ApplyUpgrade makes the group adopt protocol, after which each node executes the binary that its own operator has staged.
 // It is idempotent: call it again after CodeOutcomeUnknown.
 func (c *Client) ApplyUpgrade(ctx context.Context, protocol uint64) error {
-	_, err := c.fetchJSON(ctx, "/v1/upgrade", url.Values{"protocol": {strconv.FormatUint(protocol, 10)}}, []byte{}, publishTimeouts, &struct{}{})
+	parameters := url.Values{"protocol": {strconv.FormatUint(protocol, 10)}}
+	_, err := c.fetchJSON(ctx, "/v1/upgrade", parameters, []byte{}, publishTimeouts, &struct{}{})
 	return err
 }

@@ -161,7 +161,8 @@ func decodeRoster(predecessor *RosterFile, form *RosterJSON, hasAddresses bool) 
 
 func decodeTerms(form *RosterJSON) RosterTerms {
 	terms := RosterTerms{
-		ClusterID: form.ClusterID, Epoch: form.Epoch, PreviousDigest: form.PreviousDigest, Start: form.Start, Protocol: uint64(form.Protocol),
+		ClusterID: form.ClusterID, Epoch: form.Epoch, PreviousDigest: form.PreviousDigest, Start: form.Start,
+		Protocol:        uint64(form.Protocol),
 		IsSelfSuccessor: form.IsSelfSuccessor, Recovery: Recovery{SequenceFloor: form.SequenceFloor, Losses: decodeLosses(form.Losses)},
 		Limits: Limits{
 			MaxStampWidth:        time.Duration(form.Limits.MaxStampWidth),

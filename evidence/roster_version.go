@@ -67,7 +67,8 @@ func (t *RosterTerms) validateOptionalTerms() error {
 	case t.Start < 0 || t.Start > 0 && t.Epoch != 1:
 		return fmt.Errorf("start is %s in epoch %d, expected a time after 1970, and only in epoch 1", t.Start, t.Epoch)
 	case t.Protocol != 0 && (t.Protocol <= DefaultProtocol || t.Protocol > math.MaxUint32 || !t.IsTwoPhase()):
-		return fmt.Errorf("protocol is %d, expected %d to %d, and only with stamp_window", t.Protocol, DefaultProtocol+1, uint32(math.MaxUint32))
+		return fmt.Errorf("protocol is %d, expected %d to %d, and only with stamp_window",
+			t.Protocol, DefaultProtocol+1, uint32(math.MaxUint32))
 	case t.IsSelfSuccessor && t.Epoch == 1:
 		return errors.New("self_successor is set, expected a predecessor")
 	case !t.IsSelfSuccessor && (t.IsRecovery() || len(t.Losses) > 0):

@@ -49,3 +49,29 @@ func TestSweepPrintsTheCommandOfEachFailedSeed(t *testing.T) {
 		t.Errorf("the kept outputs are %v, expected 2", kept)
 	}
 }
+
+func TestUpgradeWithAPromotedStandbyAndDesks(t *testing.T) {
+	t.Parallel()
+	path := filepath.Join(t.TempDir(), "scenario.toml")
+	if err := os.WriteFile(path, []byte(`nodes = 4
+rate = 20
+duration = "8s"
+extended_probes = true
+event = [
+  { at = "0s", action = "desk", count = "n" },
+  { at = "0s", action = "start_standby", members = [3] },
+  { at = "1s", action = "upgrade", members = [3] },
+  { at = "2s", action = "wait_for_recovery" },
+  { at = "3s", action = "promote_standby", members = [3], for = "100ms" },
+  { at = "3s", action = "desk", count = "n" },
+  { at = "4s", action = "wait_for_recovery" },
+]
+expect = { outage = [{ from = "0s" }] }
+`), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	process := startHarness(t, "run", path, "--json").waitForExit(t, 0)
+	if log := process.stderr.String(); !strings.Contains(log, `msg="the members are ready" epoch=2`) {
+		t.Errorf("the log is\n%s\nexpected the upgrade to epoch 2", log)
+	}
+}

@@ -123,7 +123,8 @@ func checkNode(command *cobra.Command, configPath string) error {
 	}
 	fmt.Fprintf(output, "The settings are valid for %s of roster %s.\n", role, settings.Roster.GetDigest())
 	if group, own := settings.GetGroupProtocol(), version.GetProtocol(); group != own && !settings.IsFollower() {
-		fmt.Fprintf(output, "WARNING: this binary speaks peer protocol %d, and the group %d. It would only serve its records.\n", own, group)
+		fmt.Fprintf(output, "WARNING: this binary speaks peer protocol %d, and the group %d. It would only serve its records.\n",
+			own, group)
 	}
 	if inspection.IsLocked {
 		fmt.Fprintf(output, "A running node uses %s. Another can start only after it stops.\n", settings.DataDirectory)

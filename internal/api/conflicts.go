@@ -83,7 +83,9 @@ func (s *Server) waitForComparison(ctx context.Context) error {
 // refuseConflicts returns a handler that calls checkConflicts before handle.
 func (s *Server) refuseConflicts(handle handlerFunc) handlerFunc {
 	return func(response http.ResponseWriter, request *http.Request, query *parameters) error {
-		if err := s.checkConflicts(request, query); err != nil {
+		if err := s.checkConflicts(request, query); err != nil && request.Context().Err() != nil {
+			panic(http.ErrAbortHandler) // As in scheduleRead: the node stops, which says nothing about its records.
+		} else if err != nil {
 			return err
 		}
 		return handle(response, request, query)

@@ -73,9 +73,11 @@ func (d *diagnoser) diagnoseUpgrade() (hasOtherProtocol bool) {
 	if !state.IsIdle || state.Protocol == own {
 		return false
 	}
-	message := fmt.Sprintf("This node speaks peer protocol %d, and the group %d as far as it knows. It only serves its records.", own, state.Protocol)
+	message := fmt.Sprintf("This node speaks peer protocol %d, and the group %d as far as it knows. It only serves its records.",
+		own, state.Protocol)
 	if state.Protocol > own {
-		d.addError("upgrade_required", message, "Run `quorate upgrade stage` with a binary of the group's protocol. The node then joins by itself.")
+		d.addError("upgrade_required", message,
+			"Run `quorate upgrade stage` with a binary of the group's protocol. The node then joins by itself.")
 	} else {
 		d.addError("upgrade_pending", message, "Install a binary of the group's protocol, stage this one, and restart the node.")
 	}

@@ -67,7 +67,8 @@ func TestRivalUpgradesEndInOneClosing(t *testing.T) {
 		}
 		adopted, err := s.epoch.File.ParseSuccessor(s.runUntilDecided(s.now + 15*time.Second).EncodeLastEpoch())
 		if err != nil || adopted.ChangesProtocol() != adopted.Roster.IsSelfSuccessor || seed%2 == 0 && !adopted.ChangesProtocol() {
-			t.Fatalf("seed %d: the decision is %+v with the error %v, expected an upgrade or, with faults, a signed successor", seed, adopted, err)
+			t.Fatalf("seed %d: the decision is %+v with the error %v, expected an upgrade or, with faults, a signed successor",
+				seed, adopted, err)
 		}
 	}
 }

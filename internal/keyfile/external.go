@@ -65,7 +65,7 @@ func ReadSignature(path string) (evidence.Signature, error) {
 	if err != nil {
 		return evidence.Signature{}, err
 	} else if len(data) != ed25519.SignatureSize {
-		return evidence.Signature{}, fmt.Errorf("%s has a value of %d bytes, expected the %d of an Ed25519 signature: raw, in hex or in base64",
+		return evidence.Signature{}, fmt.Errorf("%s has a value of %d bytes, expected the %d of an Ed25519 signature",
 			path, len(data), ed25519.SignatureSize)
 	}
 	return evidence.Signature(data), nil

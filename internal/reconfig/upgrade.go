@@ -30,11 +30,13 @@ type UpgradeReport struct {
 // NewUpgradeReport returns the report of this process, without a Consent.
 func NewUpgradeReport(staged staging.State) UpgradeReport {
 	return UpgradeReport{
-		Release: version.GetRelease(), Protocol: staged.Protocol, Digest: staged.Digest, StagedRelease: staged.Release, IsUsable: staged.IsUsable(),
+		Release: version.GetRelease(), IsUsable: staged.IsUsable(),
+		Protocol: staged.Protocol, Digest: staged.Digest, StagedRelease: staged.Release,
 	}
 }
 
-// Encode returns: release bytes8 | staged release bytes8 | protocol u64 | digest [32] | is usable u8 | has consent u8 | if so: signature [64].
+// Encode returns: release bytes8 | staged release bytes8 | protocol u64 | digest [32] | is usable u8
+// | has consent u8 | if so: signature [64].
 func (r UpgradeReport) Encode() (buffer []byte) {
 	for _, release := range []string{r.Release, r.StagedRelease} {
 		buffer = codec.AppendBytes8(buffer, fmt.Sprintf("%.*s", maxReleaseLength, release))

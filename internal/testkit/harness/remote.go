@@ -39,7 +39,7 @@ func PrepareCluster(plan *scenario.Scenario, directory string, hosts []string, b
 		return errors.New("relay = true after 0s needs one machine: remove it, since count selects the initial relay first")
 	}
 	if plan.HasAction(scenario.ChangeRoster, scenario.RestoreGroup, scenario.WaitForRecovery, scenario.Upgrade, scenario.StartStandby) {
-		return errors.New("draw and the actions change_roster, restore_group, upgrade, start_standby and wait_for_recovery need one machine")
+		return errors.New("draw, change_roster, restore_group, upgrade, start_standby and wait_for_recovery need one machine")
 	}
 	if len(hosts) == 0 {
 		return errors.New("--hosts is empty, expected the machines' names or addresses")

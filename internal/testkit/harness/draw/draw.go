@@ -145,6 +145,9 @@ func (e *episode) addUnboundedFault(event scenario.Event) {
 		earlier := drawItem(e, e.events...)
 		at := max(e.operationAt, min(earlier.At.Duration+earlier.For.Duration, startWindow+maxFaultDuration))
 		at += e.drawDuration(drawItem(e, maxFaultDuration/10, maxFaultDuration))
+		if len(earlier.Members) == 0 {
+			earlier.Members = e.members
+		}
 		e.addFault(at, e.drawSubset(drawItem(e, earlier.Members, e.members)), event)
 	}
 }

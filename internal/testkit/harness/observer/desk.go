@@ -21,6 +21,9 @@ import (
 // deskTopicIndex selects the only topic that a desk may publish and read.
 const deskTopicIndex = 1
 
+// revocationDelay is the documented time for which a node may still accept a removed token.
+const revocationDelay = 500 * time.Millisecond
+
 // Desk is a client with a named token at the node of Owner. It needs extended probes.
 type Desk struct {
 	Owner *Observer
@@ -34,12 +37,13 @@ type Desk struct {
 // It requires that the node refuses previousToken, unless that is empty.
 func (d Desk) Run(ctx context.Context, token, previousToken string) {
 	topic := d.Owner.getTopic(deskTopicIndex)
-	text := fmt.Appendf(nil, "%s\n%s name=desk publish-topic=%s read-topic=%[3]s id-prefix=%s\n", d.Owner.client.token, token, topic, idPrefix)
+	text := fmt.Appendf(nil, "%s\n%s name=desk publish-topic=%s read-topic=%[3]s id-prefix=%s\n",
+		d.Owner.client.token, token, topic, idPrefix)
 	if err := textfile.Replace(d.TokenPath, text); err != nil {
 		d.Owner.RecordAnomaly(d.Owner.member, "cannot add a token: %v", err)
 		return
 	}
-	desk, revoked := d.newObserver(token), d.newObserver(previousToken)
+	desk, revoked, replacedAt := d.newObserver(token), d.newObserver(previousToken), time.Now()
 	defer desk.Close()
 	defer revoked.Close()
 	probes := []func(context.Context, *rand.Rand){
@@ -52,7 +56,8 @@ func (d Desk) Run(ctx context.Context, token, previousToken string) {
 		if !d.IsEnabled() {
 			continue
 		}
-		if previousToken != "" && revoked.requireRefusal(ctx, "/v1/status", nil, http.StatusUnauthorized) {
+		if previousToken != "" && time.Since(replacedAt) > revocationDelay &&
+			revoked.requireRefusal(ctx, "/v1/status", nil, http.StatusUnauthorized) {
 			previousToken = ""
 		}
 		probes[random.IntN(len(probes))](ctx, random)

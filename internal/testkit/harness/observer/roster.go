@@ -21,7 +21,8 @@ func (o *Observer) ApplyRoster(ctx context.Context, successor *evidence.RosterFi
 
 // ApplyUpgrade starts the change to protocol, and waits for the adoption only briefly.
 func (o *Observer) ApplyUpgrade(ctx context.Context, protocol uint64) history.Exchange {
-	exchange, _ := o.exchangeRequest(ctx, fmt.Sprint("/v1/upgrade?timeout=300ms&protocol=", protocol), []byte{}, func([]byte) error { return nil })
+	path := fmt.Sprint("/v1/upgrade?timeout=300ms&protocol=", protocol)
+	exchange, _ := o.exchangeRequest(ctx, path, []byte{}, func([]byte) error { return nil })
 	return exchange
 }
 
