@@ -1,7 +1,6 @@
 package catchup
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
@@ -30,7 +29,9 @@ type Sequencer struct {
 	poll   *Poll
 	// currentSince is at least the true time since which the member has been current, or 0.
 	currentSince evidence.Time
-	// survey is nil until a link waits.
+	// hasCoveredOutage is true once the member has every link that n-q+1 honest members had delivered by currentSince.
+	hasCoveredOutage bool
+	// survey is nil until a link waits. While currentSince is not 0, it has started after that time.
 	survey      *survey
 	requestRate ratelimit.Bucket
 	nextPeer    int
@@ -58,20 +59,23 @@ func NewSequencer(member *local.Member, chains Chains, ledger Ledger, held *link
 }
 
 // StartInput precedes each input. A member that has just become current can still lack the links of one maximal lag,
-// so it goes on holding until the poll has covered that instant.
+// so it goes on holding until the poll or a survey has covered that instant. Under load the poll needs several surveys.
 func (s *Sequencer) StartInput() {
 	if now := s.member.Now; now.Counter >= s.poll.GetCurrentUntil() {
-		s.currentSince = 0
-	} else if now.HasTime {
-		s.currentSince = cmp.Or(s.currentSince, now.Time.Latest)
+		s.currentSince, s.hasCoveredOutage = 0, false
+	} else if s.currentSince == 0 && now.HasTime {
+		s.currentSince, s.survey = now.Time.Latest, nil
 		s.poll.DemandCompleteness(s.currentSince)
+	} else if s.currentSince != 0 && !s.hasCoveredOutage && s.poll.GetCompleteThrough() >= s.currentSince {
+		s.stopHolding()
 	}
-	isHolding := s.currentSince == 0 || s.poll.GetCompleteThrough() < s.currentSince
-	if !isHolding && s.survey != nil {
-		s.survey = nil
-		s.ledger.ReleaseLinks(func(int) bool { return false }, linkorder.NoHorizon)
-	}
-	s.ledger.SetHolding(isHolding)
+	s.ledger.SetHolding(!s.hasCoveredOutage)
+}
+
+func (s *Sequencer) stopHolding() {
+	s.hasCoveredOutage, s.survey = true, nil
+	s.ledger.ReleaseLinks(func(int) bool { return false }, linkorder.NoHorizon)
+	s.ledger.SetHolding(false)
 }
 
 // FinishInput delivers the links that no longer wait.
@@ -83,6 +87,8 @@ func (s *Sequencer) FinishInput() {
 	case s.survey == nil || s.survey.bounds == nil:
 		// Neither an opening entry nor a link that precedes the next one of every sender needs a survey.
 		s.ledger.ReleaseLinks(func(int) bool { return true }, linkorder.NoHorizon)
+	case s.currentSince != 0 && hasReached(s.chains, Claim{Heights: s.survey.bounds, IsDelivered: true}):
+		s.stopHolding()
 	case s.ledger.ReleaseLinks(s.isAwaited, s.survey.horizon):
 		s.survey = nil
 	default:
@@ -122,7 +128,7 @@ func (s *Sequencer) Tick() {
 
 func (s *Sequencer) sendRequests() {
 	member, now := s.member, s.member.Now.Counter
-	if s.held.IsEmpty() || member.IsYieldingToRound() {
+	if s.survey == nil || s.held.IsEmpty() || member.IsYieldingToRound() {
 		return
 	}
 	for range s.survey.dueAt {
