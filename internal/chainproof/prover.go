@@ -25,6 +25,15 @@ type Epoch struct {
 
 	// traces is keyed by sender, and belongs to the search in progress.
 	traces map[int]trace
+	// witnesses belongs to the search in progress.
+	witnesses witnesses
+}
+
+// witnesses are the f+1 peers that proved the last digest of the last search among all peers. A search asks them first,
+// since each peer that it asks reads one link of every sender. Faulty peers can lower searchTime, but not raise it.
+type witnesses struct {
+	peers      []int
+	searchTime time.Duration
 }
 
 // Prover asks the members of the current epoch. It is safe for concurrent use.
@@ -76,6 +85,7 @@ func (p *Prover) runSearch(ctx context.Context, epoch *Epoch, heights map[int]ui
 	s := &search{
 		Epoch: epoch, nonce: rand.Uint64(), faultBound: p.roster.GetFaultBound(), targets: map[int]*target{}, findings: result,
 		replies: make(chan reply, peerCount), isAsked: make([]atomic.Bool, peerCount), quorumSize: p.roster.GetQuorumSize(),
+		version: 1, askedVersions: map[int]int{}, isPending: map[int]bool{}, hasReplied: map[int]bool{},
 	}
 	for sender, height := range heights {
 		if _, isFound := result.digests[sender]; !isFound {
@@ -86,7 +96,15 @@ func (p *Prover) runSearch(ctx context.Context, epoch *Epoch, heights map[int]ui
 	defer p.current.Store(nil)
 	ctx, cancel := context.WithTimeout(ctx, p.timeout)
 	defer cancel()
-	return s.askPeers(ctx)
+	if len(s.targets) > 0 {
+		s.askWitnesses(ctx, epoch.witnesses)
+	}
+	if len(s.targets) > 0 {
+		startedAt := time.Now()
+		s.askPeers(ctx, rand.Perm(peerCount))
+		epoch.witnesses = witnesses{peers: s.lastWitnesses, searchTime: time.Since(startedAt)}
+	}
+	return s.hasAdvanced
 }
 
 // SelectProven returns links without each sender that has an unproven one up to its height in ends. No node serves a link above that.

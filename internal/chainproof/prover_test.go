@@ -121,3 +121,22 @@ func TestChainOfManyHoldersIsNotTraced(t *testing.T) {
 		t.Errorf("6 peers have read %d entries, expected only that of the target, twice each", f.entryCount)
 	}
 }
+
+// K180: 20 returning members each had all 60 peers read one link of every sender, for each reply to a fetch.
+func TestLaterSearchesAskOnlyTheWitnessesWhileThoseAnswer(t *testing.T) {
+	t.Parallel()
+	genuine := buildChain(nil, 1000, 1)
+	stores := slices.Repeat([][]evidence.Delivery{genuine}, 6)
+	f := newFixture(t, genuine, stores...)
+	chunks := slices.Collect(slices.Chunk(genuine[:40], 10))
+	for index, replacement := range [][]evidence.Delivery{nil, buildChain(nil, 1000, 2)} {
+		f.requireProvenCount(t, chunks[2*index], 10)
+		// The replies precede the wait, so only a pause of the test process could exceed the measured time.
+		f.entryCount, f.epoch.witnesses.searchTime = 0, time.Minute
+		if f.requireProvenCount(t, chunks[2*index+1], 10); f.entryCount != 2*3 {
+			t.Errorf("the peers have read %d entries, expected that of the target, twice at each of 3 peers", f.entryCount)
+		}
+		stores[f.epoch.witnesses.peers[0]], f.epoch.witnesses.searchTime = replacement, time.Millisecond
+	}
+	f.requireProvenCount(t, genuine[40:50], 10)
+}

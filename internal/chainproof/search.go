@@ -5,7 +5,6 @@ import (
 	"sync/atomic"
 
 	"github.com/hillcrest-clearing/quorate/evidence"
-	"github.com/hillcrest-clearing/quorate/internal/wait"
 )
 
 // target is a height whose digest is not proven yet.
@@ -13,9 +12,9 @@ type target struct {
 	height uint64
 	// provenHeight is the lowest one above height in the sender's trace, or 0.
 	provenHeight uint64
-	// hasAnswered is keyed by peer, and answerCounts by the digests that those peers have at height.
-	hasAnswered  map[int]bool
-	answerCounts map[evidence.Digest]int
+	// hasAnswered is keyed by peer. holders has those peers, by the digest that they have at height.
+	hasAnswered map[int]bool
+	holders     map[evidence.Digest][]int
 }
 
 // findings is the result of consecutive searches. Its maps are keyed by sender.
@@ -41,6 +40,14 @@ type search struct {
 	// isAsked is indexed by peer, and limits replies to one element for each.
 	isAsked []atomic.Bool
 	replies chan reply
+	// version numbers the queries, from 1. askedVersions, isPending and hasReplied are keyed by peer.
+	version               int
+	askedVersions         map[int]int
+	isPending, hasReplied map[int]bool
+	// hasAdvanced is true once a reply has extended a trace.
+	hasAdvanced bool
+	// lastWitnesses has the peers that gave the proven digest, of the last target that f+1 answers have proven.
+	lastWitnesses []int
 }
 
 func (s *search) addTarget(ctx context.Context, sender int, height uint64) {
@@ -60,50 +67,66 @@ func (s *search) addTarget(ctx context.Context, sender int, height uint64) {
 		s.digests[sender] = proven[height]
 	} else {
 		s.targets[sender] = &target{
-			height: height, provenHeight: lowest, hasAnswered: map[int]bool{}, answerCounts: map[evidence.Digest]int{},
+			height: height, provenHeight: lowest, hasAnswered: map[int]bool{}, holders: map[evidence.Digest][]int{},
 		}
 	}
 }
 
-// askPeers asks for the targets alone until all but f peers have replied, and from then on also for the entries above them.
-// Each peer gets the newest query as soon as it has replied, so a slow one delays no other.
-func (s *search) askPeers(ctx context.Context) (hasAdvanced bool) {
-	version, askedVersions, isPending := 1, make([]int, len(s.isAsked)), map[int]bool{}
-	hasReplied := map[int]bool{}
-	for len(s.targets) > 0 {
-		var query []byte
-		for peer := range askedVersions {
-			if isPending[peer] || askedVersions[peer] == version {
-				continue
-			} else if query == nil {
-				query = s.buildQuery(version > 1 || s.isTracing)
-			}
-			askedVersions[peer], isPending[peer] = version, true
-			if s.isAsked[peer].Store(true); !s.SendQuery(peer, query) && s.isAsked[peer].Swap(false) {
-				delete(isPending, peer)
-			}
-		}
-		needsProof := s.claimed == nil || s.isContradicted()
-		if !needsProof && len(hasReplied) >= s.quorumSize-1 {
-			break
-		}
-		if version == 1 && (len(isPending) == 0 || len(isPending) <= s.faultBound && needsProof) {
-			version++
+// sendQueries gives the newest query to each of peers that has replied to its last one, so a slow peer delays no other.
+func (s *search) sendQueries(peers []int) {
+	var query []byte
+	for _, peer := range peers {
+		if s.isPending[peer] || s.askedVersions[peer] == s.version {
 			continue
-		} else if len(isPending) == 0 {
-			break
+		} else if query == nil {
+			query = s.buildQuery(s.version > 1 || s.isTracing)
 		}
-		received, ok := wait.ForValue(ctx, s.replies)
-		if !ok {
-			break
-		}
-		hasReplied[received.peer] = true
-		if delete(isPending, received.peer); s.addReply(received) {
-			version, hasAdvanced = version+1, true
+		s.askedVersions[peer], s.isPending[peer] = s.version, true
+		if s.isAsked[peer].Store(true); !s.SendQuery(peer, query) && s.isAsked[peer].Swap(false) {
+			delete(s.isPending, peer)
 		}
 	}
-	s.recordUnopposed(len(hasReplied))
-	return hasAdvanced
+}
+
+// receiveReply returns false once ctx has ended.
+func (s *search) receiveReply(ctx context.Context) bool {
+	select { // wait.ForValue can take a reply and still fail.
+	case received := <-s.replies:
+		s.hasReplied[received.peer] = true
+		if delete(s.isPending, received.peer); s.addReply(received) {
+			s.version, s.hasAdvanced = s.version+1, true
+		}
+		return true
+	case <-ctx.Done():
+		return false
+	}
+}
+
+// askWitnesses waits for witnesses.peers alone, while they are not late.
+func (s *search) askWitnesses(ctx context.Context, witnesses witnesses) {
+	ctx, cancel := context.WithTimeout(ctx, 2*witnesses.searchTime)
+	defer cancel()
+	s.sendQueries(witnesses.peers)
+	for isWaiting := true; isWaiting && len(s.targets) > 0 && len(s.isPending) > 0; {
+		isWaiting = s.receiveReply(ctx)
+	}
+}
+
+// askPeers asks for the targets alone until all but f of peers have replied, and from then on also for the entries above them.
+func (s *search) askPeers(ctx context.Context, peers []int) {
+	for len(s.targets) > 0 {
+		s.sendQueries(peers)
+		needsProof := s.claimed == nil || s.isContradicted()
+		if !needsProof && len(s.hasReplied) >= s.quorumSize-1 {
+			break
+		}
+		if s.version == 1 && (len(s.isPending) == 0 || len(s.isPending) <= s.faultBound && needsProof) {
+			s.version++
+		} else if len(s.isPending) == 0 || !s.receiveReply(ctx) {
+			break
+		}
+	}
+	s.recordUnopposed(len(s.hasReplied))
 }
 
 // recordUnopposed updates isUnopposed after the replies of peerCount peers.
@@ -128,7 +151,7 @@ func (s *search) isContradicted() bool {
 // countContradictions returns the number of peers that have another digest than the claimed one at the target of sender.
 func (s *search) countContradictions(sender int) int {
 	open := s.targets[sender]
-	return len(open.hasAnswered) - open.answerCounts[s.claimed[sender]]
+	return len(open.hasAnswered) - len(open.holders[s.claimed[sender]])
 }
 
 func (s *search) buildQuery(isTracing bool) []byte {
@@ -154,7 +177,9 @@ func (s *search) addReply(received reply) (hasAdvanced bool) {
 			proven.addDigest(evidence.Position{Height: open.provenHeight, Digest: entry.Predecessor}, open.height)
 		case entry.Height == open.height && !open.hasAnswered[received.peer]:
 			open.hasAnswered[received.peer] = true
-			if open.answerCounts[entry.Digest]++; open.answerCounts[entry.Digest] > s.faultBound && !s.RequiresTrace {
+			open.holders[entry.Digest] = append(open.holders[entry.Digest], received.peer)
+			if len(open.holders[entry.Digest]) > s.faultBound && !s.RequiresTrace {
+				s.lastWitnesses = open.holders[entry.Digest]
 				proven.addDigest(evidence.Position{Height: open.height, Digest: entry.Digest}, open.height)
 			}
 		}
