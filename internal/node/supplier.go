@@ -8,6 +8,7 @@ import (
 
 	"github.com/hillcrest-clearing/quorate/evidence"
 	"github.com/hillcrest-clearing/quorate/internal/broadcast"
+	"github.com/hillcrest-clearing/quorate/internal/broadcast/catchup"
 	"github.com/hillcrest-clearing/quorate/internal/history"
 	"github.com/hillcrest-clearing/quorate/internal/ratelimit"
 	"github.com/hillcrest-clearing/quorate/internal/store"
@@ -18,11 +19,11 @@ import (
 
 const (
 	// supplyBytesPerSecond is the rate at which a node serves all peers together, in equal parts.
-	supplyBytesPerSecond = 64 << 20
-	supplyBurst          = 2 * time.Second
+	supplyBytesPerSecond = catchup.SupplyBytesPerSecond
+	supplyBurst          = catchup.SupplyBurst
 	// maxIdleShareCount bounds the number of parts while the peers together stay below that rate.
 	// A thousandth of it is too little for a node to catch up under load.
-	maxIdleShareCount = 64
+	maxIdleShareCount = catchup.MaxShareCount
 	// minReplyCharge is the least size at which a reply is charged, for the seek that it takes.
 	minReplyCharge = 16 << 10
 )

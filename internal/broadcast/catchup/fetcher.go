@@ -1,6 +1,7 @@
 package catchup
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -8,48 +9,52 @@ import (
 	"github.com/hillcrest-clearing/quorate/internal/broadcast/chain"
 	"github.com/hillcrest-clearing/quorate/internal/broadcast/commit"
 	"github.com/hillcrest-clearing/quorate/internal/broadcast/local"
+	"github.com/hillcrest-clearing/quorate/internal/ratelimit"
 	"github.com/hillcrest-clearing/quorate/internal/wire"
 )
 
 const (
-	// falseClaimPenalty is how long a peer's claims are ignored after it failed to back one.
-	falseClaimPenalty = 10 * time.Second
-	// fetchTimeout is how long a peer has to reply. Other peers are asked much sooner.
+	// fetchTimeout is the time after which a peer that has not replied may be asked again. It also bounds the backoff.
 	fetchTimeout = 5 * time.Second
 	// maxUnsyncedFetchBytes pauses catch-up while the disk lags.
 	maxUnsyncedFetchBytes = 8 << 20
 	// bulkTime is how long a member counts as fetching in bulk after a reply that left more to fetch.
 	bulkTime = time.Second
-	// provenPeerInterval is the time in which a peer's budget for this member earns one reply of the largest size.
-	provenPeerInterval = time.Second
-	// One of fairFetchPeriod consecutive fetches goes to the claimant that has waited longest. If it is
-	// always a silent one, which costs the time of two replies, a catch-up takes about an eighth longer.
+	// One of fairFetchPeriod consecutive fetches goes to the claimant that has waited longest, whatever its rate.
 	fairFetchPeriod = 16
+)
+
+// A peer serves all members together SupplyBytesPerSecond from its disk, in bursts of SupplyBurst.
+// A member that makes progress gets an equal share, and at least one of MaxShareCount.
+const (
+	SupplyBytesPerSecond = 64 << 20
+	SupplyBurst          = 2 * time.Second
+	MaxShareCount        = 64
 )
 
 // source is what a member knows about one peer as a source of links.
 type source struct {
-	// claim is the peer's oldest claim that this member had not reached, or zero.
+	// claim is the peer's oldest claim that this member had not reached. It stays after that, until the next one.
 	claim     Claim
 	claimedAt time.Duration
-	// fetchedAt is when the outstanding Fetch left, if isFetching.
-	isFetching   bool
-	fetchedAt    time.Duration
-	ignoredUntil time.Duration
-	// isProven is true if the peer's reply to the last Fetch was full of commonly claimed links, and took at most provenPeerInterval.
-	isProven bool
-	// sizeShift is that of the last Fetch.
-	sizeShift uint8
-	// replyTime is that of the peer's last reply with links, or 0. It is outdated once this member has reached fetchedClaim.
-	// A missing reply does not count, since faulty peers can make an honest one drop a Fetch.
-	replyTime time.Duration
-	// fetchedClaim is the claim that caused the last Fetch.
-	fetchedClaim Claim
-	// hasSkippedSender is true if the last Fetch omitted a sender, so that an empty reply refutes no claim.
-	hasSkippedSender bool
+	// isAhead is true from the record of claim until the member has reached it, or a Fetch for it has failed.
+	isAhead bool
+	// heights has those that this member had delivered at the last Fetch, until its reply, and is then nil.
+	heights   []uint64
+	fetchedAt time.Duration
+	// isFetching is true until the reply to the last Fetch, or its timeout.
+	isFetching bool
+	// rate is that of the useful bytes in the last reply, per second since its Fetch.
+	rate float64
+	// hasFailed is true if the last Fetch that has ended brought no requested link.
+	hasFailed bool
+	// share estimates the peer's budget for this member, beyond which the peer delays its reply.
+	share ratelimit.Bucket
 }
 
-// Fetcher asks a claimant for links while this member stays behind its claim. Only certificates move a head.
+// Fetcher asks for links while this member stays behind a claim. Only certificates move a head.
+// It awaits one Fetch at a time, from the claimant with the highest rate, and repeats a late one at a random claimant.
+// A round is a Fetch and its repetitions.
 type Fetcher struct {
 	member *local.Member
 	writes *commit.Queue
@@ -58,15 +63,14 @@ type Fetcher struct {
 	absorbLinks func([]evidence.Delivery) bool
 	// sources is indexed by peer.
 	sources []source
-	// lastFetchAt is when the last Fetch left. While isAwaitingReply, no other peer is asked before the retry timeout.
-	lastFetchAt     time.Duration
-	isAwaitingReply bool
-	// unansweredCount is the number of consecutive fetches without a reply that went to a probably honest peer.
-	unansweredCount int
-	// replyTime rises at once to that of a reply that advances a chain, and falls gradually.
-	replyTime time.Duration
-	replySize ReplySize
-	bulkUntil time.Duration
+	// roundStartedAt is local.Never unless a Fetch is awaited. lastPeer has the newest one.
+	roundStartedAt time.Duration
+	lastPeer       int
+	timer          retryTimer
+	replySize      ReplySize
+	bulkUntil      time.Duration
+	// isFollowing is true while the replies arrive before the blocks with their links, as if the relay omitted this member.
+	isFollowing bool
 	// claimantCount is the number of peers whose claims this member had not reached at the last Tick.
 	claimantCount int
 
@@ -80,7 +84,7 @@ type Fetcher struct {
 func NewFetcher(member *local.Member, writes *commit.Queue, chains Chains, absorbLinks func([]evidence.Delivery) bool) *Fetcher {
 	return &Fetcher{
 		member: member, writes: writes, chains: chains, absorbLinks: absorbLinks, sources: make([]source, member.Roster.GetMemberCount()),
-		GetFetchHeight: func(_ int, height uint64) uint64 { return height },
+		roundStartedAt: local.Never, timer: retryTimer{member: member}, GetFetchHeight: func(_ int, height uint64) uint64 { return height },
 	}
 }
 
@@ -109,33 +113,36 @@ func (f *Fetcher) IsBehindHonestPeer() bool { return f.claimantCount > f.member.
 // replaces one of delivered heights, because a rejoin needs the former, and the latter may need the rejoin.
 // A fetchable claim has priority over one that is not: a sender can stay skipped until a link of the former has arrived.
 func (f *Fetcher) RecordClaim(peer int, claim Claim) {
-	source, now := &f.sources[peer], f.member.Now.Counter
-	if now < source.ignoredUntil || f.hasReached(claim) {
+	source := &f.sources[peer]
+	if f.hasReached(claim) {
 		return
 	}
-	if isFetchable := f.isFetchable(claim); f.hasReached(source.claim) || isFetchable && !f.isFetchable(source.claim) {
-		source.claim, source.claimedAt = claim, now
+	if isFetchable := f.isFetchable(claim); !source.isAhead || f.hasReached(source.claim) || isFetchable && !f.isFetchable(source.claim) {
+		source.claim, source.claimedAt, source.isAhead = claim, f.member.Now.Counter, true
+		if f.isFollowing && claim.IsDelivered && !source.hasFailed {
+			f.fetchLinks()
+		}
 	} else if isFetchable && source.claim.IsDelivered && !claim.IsDelivered && !source.isFetching {
 		source.claim = claim
 	}
 }
 
-// HandleDisconnection discards what a restart of peer can make untrue.
+// HandleDisconnection discards what a restart of peer can make untrue. A reconnection does not excuse a missing reply.
 func (f *Fetcher) HandleDisconnection(peer int) {
-	f.sources[peer] = source{ignoredUntil: f.sources[peer].ignoredUntil}
+	previous := &f.sources[peer]
+	*previous = source{fetchedAt: previous.fetchedAt, hasFailed: previous.hasFailed || previous.isFetching}
 }
 
 // Tick expires requests and claims, and fetches if that is due.
 func (f *Fetcher) Tick() {
-	f.limitOutdatedReplyTimes()
+	timeout := max(fetchTimeout, 2*f.timer.computeTimeout())
 	f.claimantCount = 0
 	for peer := range f.sources {
-		switch source := &f.sources[peer]; {
-		case source.isFetching && f.member.Now.Counter-source.fetchedAt > fetchTimeout:
-			source.isFetching, source.claim = false, Claim{}
-		case f.hasReached(source.claim):
-			source.claim = Claim{}
-		default:
+		source := &f.sources[peer]
+		if source.isFetching && f.member.Now.Counter-source.fetchedAt > timeout {
+			source.isFetching, source.isAhead, source.hasFailed, source.rate = false, false, true, 0
+		}
+		if source.isAhead = source.isAhead && !f.hasReached(source.claim); source.isAhead {
 			f.claimantCount++
 		}
 	}
@@ -153,70 +160,89 @@ func (f *Fetcher) getUsualLag() time.Duration {
 	return max(2*f.member.CycleTime, margin) + 2*f.member.Now.RoundTrip
 }
 
-// hasDueClaim reports whether peer has an unreached claim that is sealed, or older than the usual lag.
+// hasDueClaim reports whether peer has an unreached claim that no block is expected to meet any more.
 func (f *Fetcher) hasDueClaim(peer int) bool {
 	source := &f.sources[peer]
-	isDue := source.claim.IsSealed || source.claimedAt <= f.member.Now.Counter-f.getUsualLag()
-	return isDue && f.isFetchable(source.claim)
+	isDue := source.claim.IsSealed || f.isFollowing && source.claim.IsDelivered && !source.hasFailed ||
+		source.claimedAt <= f.member.Now.Counter-f.getUsualLag()
+	return source.isAhead && isDue && f.isFetchable(source.claim)
 }
 
-func (f *Fetcher) countDueClaims() (claimCount int) {
+// areMostClaimantsHonest reports whether over 2f peers have a due claim or an unanswered Fetch, behind which their claims can be queued.
+func (f *Fetcher) areMostClaimantsHonest() bool {
+	count := 0
 	for peer := range f.sources {
-		if f.hasDueClaim(peer) {
-			claimCount++
+		if f.hasDueClaim(peer) || !f.sources[peer].isAhead && f.sources[peer].heights != nil && f.isFetchable(f.sources[peer].claim) {
+			count++
 		}
 	}
-	return claimCount
+	return count > 2*f.member.Roster.GetFaultBound()
 }
 
-func (f *Fetcher) canFetchFrom(peer int) bool {
-	return !f.sources[peer].isFetching && f.hasDueClaim(peer)
-}
-
-// pickPreferredPeer usually returns a random proven claimant, since each faulty peer that is asked can cost the time of two replies.
-// Invariant: a reachable peer whose claim stays due is asked within fairFetchPeriod fetches for each member.
-func (f *Fetcher) pickPreferredPeer() (peer int, found bool) {
-	if (f.FetchCount+1)%fairFetchPeriod == 0 {
-		return f.findLongestWaitingPeer()
-	}
-	return f.member.PickPeer(func(peer int) bool {
-		return f.sources[peer].isProven && f.sources[peer].fetchedAt <= f.member.Now.Counter-provenPeerInterval && f.canFetchFrom(peer)
-	})
-}
-
-// findLongestWaitingPeer measures from a peer's claim or its last Fetch, whichever is later,
-// so that neither a new claim nor a reconnection gains priority.
-func (f *Fetcher) findLongestWaitingPeer() (peer int, found bool) {
-	earliest := local.Never
-	for candidate := range f.sources {
-		waitingSince := max(f.sources[candidate].claimedAt, f.sources[candidate].fetchedAt)
-		if waitingSince < earliest && f.member.IsReachablePeer(candidate) && f.canFetchFrom(candidate) {
-			peer, found, earliest = candidate, true, waitingSince
+// listCandidates returns, in random order, the peers that may be asked now.
+func (f *Fetcher) listCandidates() (peers []int) {
+	for peer := range f.sources {
+		source := &f.sources[peer]
+		if !source.isFetching && f.member.IsReachablePeer(peer) && f.hasDueClaim(peer) &&
+			source.share.GetDelay(f.member.Now.Counter, SupplyBurst) == 0 {
+			peers = append(peers, peer)
 		}
 	}
-	return peer, found
+	f.member.Random.Shuffle(len(peers), func(i, j int) { peers[i], peers[j] = peers[j], peers[i] })
+	return peers
 }
 
-// fetchLinks asks a peer whose claim is due: a preferred one, or else a random one.
+// fetchLinks starts a round, or repeats its late Fetch. A peer that has failed delays only the others that have.
 func (f *Fetcher) fetchLinks() {
-	member, now := f.member, f.member.Now.Counter
-	if f.isAwaitingReply && now < f.lastFetchAt+f.computeRetryTimeout() || f.writes.GetUnsyncedBytes() > maxUnsyncedFetchBytes {
+	last, now, timeout := &f.sources[f.lastPeer], f.member.Now.Counter, f.timer.computeTimeout()
+	isRecent := now < last.fetchedAt+timeout && f.FetchCount > 0
+	isAwaited := f.roundStartedAt != local.Never && last.isFetching && !last.hasFailed
+	if isAwaited && isRecent || f.writes.GetUnsyncedBytes() > maxUnsyncedFetchBytes {
 		return
 	}
-	peer, found := f.pickPreferredPeer()
-	if !found {
-		if peer, found = member.PickPeer(f.canFetchFrom); !found {
-			return
-		}
-		// Faulty peers could otherwise cause a long backoff, as the only claimants or the only proven ones.
-		if f.unansweredCount++; f.countDueClaims() <= 2*member.Roster.GetFaultBound() {
-			f.unansweredCount = 0
+	candidates := f.listCandidates()
+	if isRecent && last.hasFailed {
+		candidates = slices.DeleteFunc(candidates, func(peer int) bool { return f.sources[peer].hasFailed })
+	}
+	if len(candidates) == 0 {
+		return
+	}
+	isLate := f.roundStartedAt != local.Never && last.isFetching && !isRecent && f.isFetchable(last.claim)
+	switch {
+	case !f.areMostClaimantsHonest():
+		// Faulty peers could otherwise cause a long backoff.
+		f.timer.backoff = 0
+	case isLate:
+		f.timer.backoff = min(max(2*f.timer.backoff, f.member.GetReplyTimeout()), fetchTimeout)
+	}
+	if isLate && isAwaited && last.fetchedAt == f.roundStartedAt && f.IsBehindHonestPeer() {
+		f.timer.rate /= 2
+	}
+	f.sendFetch(f.selectPeer(candidates, isLate && isAwaited))
+}
+
+// selectPeer repeats a Fetch at a random peer, since all faulty ones can have the highest rates. It also prefers a
+// random one to a slow one, so that it finds the fast ones.
+// Invariant: a reachable peer whose claim stays due is asked within fairFetchPeriod fetches for each member.
+func (f *Fetcher) selectPeer(candidates []int, isRepeated bool) int {
+	const slowDivisor = 4
+	getRank := func(peer int) float64 {
+		switch source := &f.sources[peer]; {
+		case (f.FetchCount+1)%fairFetchPeriod == 0:
+			return -max(source.claimedAt, source.fetchedAt).Seconds()
+		case source.hasFailed:
+			return -1
+		case isRepeated || source.rate < f.timer.rate/slowDivisor:
+			return 0
+		default:
+			return source.rate
 		}
 	}
-	f.lastFetchAt, f.isAwaitingReply = now, true
-	f.replySize.RecordFetch()
-	f.FetchCount++
-	source := &f.sources[peer]
+	return slices.MaxFunc(candidates, func(a, b int) int { return cmp.Compare(getRank(a), getRank(b)) })
+}
+
+func (f *Fetcher) sendFetch(peer int) {
+	member, source := f.member, &f.sources[peer]
 	heights := listHeights(f.chains, len(f.sources), false)
 	for sender, height := range source.claim.Heights {
 		// The peer's links need not continue this member's locks. In a three-phase epoch they do, and a reply might only repeat those.
@@ -227,130 +253,84 @@ func (f *Fetcher) fetchLinks() {
 	for sender, height := range heights {
 		heights[sender] = f.GetFetchHeight(sender, height)
 	}
-	fetch := f.replySize.LimitFetch(&wire.Fetch{Purpose: wire.PurposeCatchUp, Heights: heights}, member.GetLinks())
-	source.isFetching, source.fetchedAt, source.isProven, source.sizeShift = true, now, false, fetch.SizeShift
-	source.fetchedClaim, source.hasSkippedSender = source.claim, slices.Contains(heights, wire.SkipSender)
-	member.Send(peer, fetch)
-}
-
-// computeRetryTimeout returns the time after the last Fetch at which another peer is asked for the same links. On a slow
-// downlink each copy delays the others, so the least timeout doubles with each retry.
-func (f *Fetcher) computeRetryTimeout() time.Duration {
-	backoff := local.ComputeBackoff(f.member.GetReplyTimeout()/2, max(0, f.unansweredCount-1), fetchTimeout)
-	return max(backoff, min(2*min(f.replyTime, f.computeHonestReplyTime()), fetchTimeout), f.member.CycleTime)
-}
-
-// computeHonestReplyTime returns the longest time that the last replies of f+1 peers have taken.
-// Faulty peers can raise replyTime without limit while they alone supply links, but not this.
-func (f *Fetcher) computeHonestReplyTime() time.Duration {
-	replyTimes := make([]time.Duration, len(f.sources))
-	for peer := range f.sources {
-		replyTimes[peer] = f.sources[peer].replyTime
+	source.heights, source.fetchedAt, source.isFetching = listHeights(f.chains, len(f.sources), true), member.Now.Counter, true
+	f.roundStartedAt, f.lastPeer = min(f.roundStartedAt, member.Now.Counter), peer
+	f.FetchCount++
+	if !source.hasFailed {
+		f.replySize.RecordFetch()
 	}
-	slices.Sort(replyTimes)
-	return replyTimes[len(replyTimes)-1-f.member.Roster.GetFaultBound()]
+	member.Send(peer, f.replySize.LimitFetch(&wire.Fetch{Purpose: wire.PurposeCatchUp, Heights: heights}, member.GetLinks()))
 }
 
-// limitOutdatedReplyTimes keeps a retry timeout that rests on them below half of the maximal lag. Otherwise one late
-// honest reply would let a faulty peer, whose false claim is always due first, delay every later Fetch beyond that.
-func (f *Fetcher) limitOutdatedReplyTimes() {
-	limit := ComputeMaxLag(f.member.Roster) / 6
-	// A member that stays behind under load reaches old claims, and needs up to renewalTime for the replies of f+1 peers.
-	renewalTime := time.Duration(f.member.Roster.GetFaultBound()+1) * fetchTimeout
-	for peer := range f.sources {
-		source := &f.sources[peer]
-		isRecent := f.IsBehindHonestPeer() && f.member.Now.Counter-source.fetchedAt <= renewalTime
-		if source.replyTime > limit && !isRecent && f.hasReached(source.fetchedClaim) {
-			source.replyTime = limit
-		}
-	}
-}
-
-// lowerOutdatedReplyTimes moves the longer ones towards replyTime, since their peers may never be asked again.
-func (f *Fetcher) lowerOutdatedReplyTimes(replyTime time.Duration) {
-	for peer := range f.sources {
-		if source := &f.sources[peer]; source.replyTime > replyTime && f.hasReached(source.fetchedClaim) {
-			source.replyTime = local.Smooth(source.replyTime, replyTime)
-		}
-	}
-}
-
-// HandleSupply applies the links of supply. It reports whether supply was an awaited reply that advanced a chain.
+// HandleSupply applies the links of supply. It reports whether supply was the reply to a Fetch, and advanced a chain.
 func (f *Fetcher) HandleSupply(peer int, supply *wire.Supply) bool {
-	previousHeights := listHeights(f.chains, len(f.sources), false)
 	links := slices.Concat(supply.Deliveries, supply.Locks)
 	hasAdvanced, source, now := f.absorbLinks(links), &f.sources[peer], f.member.Now.Counter
-	if supply.Purpose != wire.PurposeCatchUp {
+	if supply.Purpose != wire.PurposeCatchUp || source.heights == nil {
 		return false
 	}
-	if len(links) > 0 {
-		// On a slow downlink the Fetch can have expired.
-		source.replyTime = now - source.fetchedAt
+	if !source.hasFailed || hasAdvanced {
+		f.isFollowing = hasAdvanced
 	}
-	if !source.isFetching {
-		return false
+	heights := source.heights
+	source.heights, source.isFetching = nil, false
+	size, hasRequestedLink := f.measureReply(links, heights)
+	source.hasFailed = !hasRequestedLink && !hasAdvanced
+	source.rate = float64(size) / max(now-source.fetchedAt, time.Millisecond).Seconds()
+	source.share.Charge(now, ratelimit.ComputeCost(size*int64(min(len(f.sources), MaxShareCount)), SupplyBytesPerSecond))
+	if size > 0 {
+		f.timer.recordReply(size, source.rate)
 	}
-	source.isFetching = false
-	f.replySize.unansweredCount = 0
-	if hasAdvanced || source.fetchedAt == f.lastFetchAt {
-		f.unansweredCount = 0
-	}
-	switch minTimeout := f.member.Timing.MinTimeout; {
-	case hasAdvanced:
-		f.replySize.RecordReply(now-source.fetchedAt, f.getUsualLag(), minTimeout)
-		f.replyTime = max(now-source.fetchedAt, local.Smooth(f.replyTime, now-source.fetchedAt))
-		f.lowerOutdatedReplyTimes(source.replyTime)
-		f.bulkUntil, f.isAwaitingReply = 0, false
-		claimedLinks := f.filterCommonlyClaimed(links, previousHeights)
-		// Otherwise only late peers might be asked, and no other would renew its part of computeHonestReplyTime.
-		source.isProven = isFull(claimedLinks, source.sizeShift) && source.replyTime <= provenPeerInterval
-		if supply.HasMore {
+	if f.replySize.unansweredCount = 0; hasAdvanced {
+		f.replySize.RecordReply(now-source.fetchedAt, f.getUsualLag(), f.member.Timing.MinTimeout)
+		if f.bulkUntil = 0; supply.HasMore {
 			f.bulkUntil = now + bulkTime
 		}
-	case len(links) == 0 && !source.hasSkippedSender && source.claimedAt <= source.fetchedAt && !f.hasReached(source.claim):
-		penalty := falseClaimPenalty
-		if !source.claim.IsDelivered {
-			// An honest peer's lock may have been outranked.
-			penalty = getRepeatInterval(f.member.Roster)
+	} else if source.claimedAt <= source.fetchedAt && size == 0 {
+		source.isAhead = false // Its next announcement renews the claim.
+	}
+	if !source.hasFailed && source.fetchedAt >= f.roundStartedAt {
+		if f.roundStartedAt = local.Never; size > 0 {
+			f.timer.backoff = 0
 		}
-		source.claim, source.ignoredUntil, f.isAwaitingReply = Claim{}, now+penalty, false
-	default:
-		// Another peer was faster, or this one sent old links. Its next announcement renews the claim.
-		source.claim = Claim{}
 	}
 	f.fetchLinks()
 	return hasAdvanced
 }
 
-// filterCommonlyClaimed returns the commonly claimed links of deliveries by which the chains have grown from heights, each once.
-// It modifies heights. Faulty peers can supply other links without end, while they omit those that the honest peers claim.
-func (f *Fetcher) filterCommonlyClaimed(deliveries []evidence.Delivery, heights []uint64) (links []*evidence.Link) {
-	for _, delivery := range deliveries {
-		sender, height := delivery.Ready.Sender, delivery.Ready.Height
-		if heights[sender] < height && height <= f.chains.GetHead(sender).Height && f.isCommonlyClaimed(sender, height) {
-			heights[sender], links = height, append(links, delivery.Link)
-		}
-	}
-	return links
-}
-
-// isCommonlyClaimed reports whether more than f, and more than half, of the recorded claims include height of sender.
-// A claim stays unchanged while it is fetchable, so it includes a finite number of links.
-func (f *Fetcher) isCommonlyClaimed(sender int, height uint64) bool {
-	claimCount, includingCount := 0, 0
-	for peer := range f.sources {
-		if heights := f.sources[peer].claim.Heights; sender < len(heights) {
-			if claimCount++; heights[sender] >= height {
-				includingCount++
-			}
-		}
-	}
-	return includingCount > max(f.member.Roster.GetFaultBound(), claimCount/2)
-}
-
-// isFull reports whether the payloads and entries of links take a quarter of the size that sizeShift allows.
-// Certificates can take the rest.
-func isFull(links []*evidence.Link, sizeShift uint8) bool {
+// measureReply returns the size of the useful links of a reply, and modifies heights. They are those above heights that this
+// member has delivered, from any peer, and that are commonly claimed. Faulty peers can supply others without end.
+func (f *Fetcher) measureReply(links []evidence.Delivery, heights []uint64) (size int64, hasRequestedLink bool) {
 	const entriesSize = 400
-	return chain.SumPayloadSizes(links)+entriesSize*int64(len(links)) >= int64(wire.MaxSupplyBytes>>sizeShift)/4
+	isCounted := map[*evidence.Certificate]bool{nil: true}
+	for _, link := range links {
+		sender, height := link.Ready.Sender, link.Ready.Height
+		if height <= heights[sender] || height > f.chains.GetDeliveredHeight(sender) {
+			continue
+		}
+		if heights[sender], hasRequestedLink = height, true; !f.isCommonlyClaimed(sender, height) {
+			continue
+		}
+		if size += entriesSize + chain.GetPayloadSize(link.Subject); !isCounted[link.Certificate] {
+			size, isCounted[link.Certificate] = size+int64(link.Certificate.EstimateSize()), true
+		}
+	}
+	return size, hasRequestedLink
+}
+
+// isCommonlyClaimed reports whether more than f claims include height of sender, and fewer unreached ones omit it.
+// A claim stays unchanged while it is fetchable, so it includes a finite number of links. A peer whose reply is missing
+// does not count, so a slow reply is useful only if an honest peer could have been asked instead.
+func (f *Fetcher) isCommonlyClaimed(sender int, height uint64) bool {
+	includingCount, omittingCount := 0, 0
+	for peer := range f.sources {
+		switch source := &f.sources[peer]; {
+		case source.heights != nil:
+		case sender < len(source.claim.Heights) && source.claim.Heights[sender] >= height:
+			includingCount++
+		case source.isAhead:
+			omittingCount++
+		}
+	}
+	return includingCount > max(f.member.Roster.GetFaultBound(), omittingCount)
 }

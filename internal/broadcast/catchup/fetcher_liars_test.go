@@ -25,7 +25,7 @@ type pendingSupply struct {
 
 // measureCatchUp returns the simulated time in which a member of 61 fetches 60 full replies, of which each takes
 // replyTime. The last 20 peers have fault, unless it is nil.
-func measureCatchUp(t *testing.T, replyTime time.Duration, fault supplyFault) time.Duration {
+func measureCatchUp(t *testing.T, replyTime time.Duration, fault supplyFault) (elapsed time.Duration, fetchCount uint64) {
 	t.Helper()
 	const memberCount, firstFaulty, linkCount, step = 61, 41, 60 * fullReplyLinkCount, time.Millisecond
 	f, chains, random := roletest.New(t, memberCount), newFakeChains(), rand.New(rand.NewPCG(1, 1))
@@ -40,7 +40,6 @@ func measureCatchUp(t *testing.T, replyTime time.Duration, fault supplyFault) ti
 	batch := &evidence.Batch{}
 	batch.Size = wire.MaxSupplyBytes / fullReplyLinkCount
 	var pending []pendingSupply
-	var elapsed time.Duration
 	for ; chains.delivered[roletest.Sender] < linkCount && elapsed < 5*time.Minute; elapsed += step {
 		f.AdvanceTime(step)
 		if elapsed%(10*step) == 0 {
@@ -70,13 +69,13 @@ func measureCatchUp(t *testing.T, replyTime time.Duration, fault supplyFault) ti
 			return reply.dueAt <= elapsed
 		})
 	}
-	return elapsed
+	return elapsed, fetcher.FetchCount
 }
 
 func TestFaultySuppliersHardlySlowACatchUp(t *testing.T) {
 	const roundTrip = 5 * time.Millisecond
 	for _, replyTime := range []time.Duration{120 * time.Millisecond, 400 * time.Millisecond} {
-		faultFree := measureCatchUp(t, replyTime, nil)
+		faultFree, _ := measureCatchUp(t, replyTime, nil)
 		for name, fault := range map[string]supplyFault{
 			"silent":        func(*rand.Rand, int, time.Duration) (int, time.Duration) { return -1, 0 },
 			"one link":      func(*rand.Rand, int, time.Duration) (int, time.Duration) { return 1, roundTrip },
@@ -85,7 +84,9 @@ func TestFaultySuppliersHardlySlowACatchUp(t *testing.T) {
 				return []int{-1, -1, 0, 1, 1}[random.IntN(5)], roundTrip
 			},
 		} {
-			if elapsed, limit := measureCatchUp(t, replyTime, fault), faultFree*115/100; elapsed > limit {
+			elapsed, _ := measureCatchUp(t, replyTime, fault)
+			t.Logf("%s: %s, and %s without faults", name, elapsed, faultFree)
+			if limit := faultFree * 115 / 100; elapsed > limit {
 				t.Errorf("%s, with replies of %s: the catch-up takes %s, expected at most %s", name, replyTime, elapsed, limit)
 			}
 		}

@@ -17,12 +17,14 @@ type testedFetcher struct {
 	*fakeChains
 }
 
+var outdatedLinks = []evidence.Delivery{buildDelivery(roletest.Sender, 0, 0)}
+
 func newTestedFetcher(t *testing.T) *testedFetcher {
 	t.Helper()
 	f := &testedFetcher{Fixture: roletest.New(t, 4), fakeChains: newFakeChains()}
-	// Each supplied link that is not zero advances the chain.
+	// Each supplied link but an outdated one advances the chain.
 	f.Fetcher = NewFetcher(f.Member, f.Writes, f.fakeChains, func(links []evidence.Delivery) bool {
-		if len(links) == 0 || links[0].Link == nil {
+		if len(links) == 0 || links[0].Link == outdatedLinks[0].Link {
 			return false
 		}
 		f.delivered[roletest.Sender]++
@@ -123,31 +125,49 @@ func TestSilentPeersAreAskedOneAfterAnotherAndAgainLater(t *testing.T) {
 	}
 }
 
-func TestFalseClaimIsPenalizedAndAnOutdatedReplyIsNot(t *testing.T) {
-	f := newTestedFetcher(t)
-	f.claim(roletest.Other, 1)
-	f.requireFetches(time.Second, 1)
-	f.HandleSupply(roletest.Other, &wire.Supply{Purpose: wire.PurposeCatchUp, Deliveries: make([]evidence.Delivery, 1)})
-	f.requireFetches(time.Second, 0)
-	f.claim(roletest.Other, 1)
-	f.requireFetches(time.Second, 1)
-
-	// The claim is met by other means, and the peer's empty reply precedes its next claim.
-	for _, isClaimRenewed := range []bool{false, true} {
-		if f.delivered[roletest.Sender]++; isClaimRenewed {
-			f.claim(roletest.Other, 100)
-		}
-		f.HandleSupply(roletest.Other, &wire.Supply{Purpose: wire.PurposeCatchUp})
-		f.claim(roletest.Other, f.delivered[roletest.Sender]+1)
-		f.requireFetches(time.Second, 1)
+func TestPeerThatFailsToBackItsClaimDelaysNoOther(t *testing.T) {
+	for name, failFetch := range map[string]func(f *testedFetcher){
+		"empty reply":  func(f *testedFetcher) { f.supplyLinks(roletest.Other) },
+		"old link":     func(f *testedFetcher) { f.supplyLinks(roletest.Other, outdatedLinks...) },
+		"timeout":      func(f *testedFetcher) { f.requireFetches(2*fetchTimeout, 0) },
+		"reconnection": func(f *testedFetcher) { f.HandleDisconnection(roletest.Other) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newTestedFetcher(t)
+			f.claim(roletest.Other, falseHeight)
+			f.requireFetches(time.Second, 1)
+			failFetch(f)
+			f.requireFetches(time.Second, 0)
+			// Any other peer would now have a second to reply.
+			f.timer.recordReply(wire.MaxSupplyBytes, 2*wire.MaxSupplyBytes)
+			f.fetchNextLink(roletest.Other, f.Member.RelayTimeout)
+			f.fetchNextLink(roletest.Relay, f.Member.RelayTimeout)
+		})
 	}
+}
 
-	f.HandleSupply(roletest.Other, &wire.Supply{Purpose: wire.PurposeCatchUp})
-	f.HandleDisconnection(roletest.Other)
+func TestFalseClaimsCauseOneFetchInEachTimeout(t *testing.T) {
+	f := newLargeFetcher(t)
+	f.RunTicks(10*time.Second, func() {
+		f.claimFromPeers(f.Member.Roster.GetFaultBound())
+		f.Tick()
+		for _, fetch := range roletest.TakeSent[*wire.Fetch](f.Fixture) {
+			f.supplyLinks(fetch.To)
+		}
+	})
+	roletest.RequireBetween(t, "FetchCount", f.FetchCount, 1, uint64(10*time.Second/f.timer.computeTimeout()))
+}
+
+func TestMemberThatGetsNoBlocksFetchesEachClaimAtOnce(t *testing.T) {
+	f := newTestedFetcher(t)
+	f.fetchNextLink(roletest.Other, time.Second)
+	f.supplyNextLink(roletest.Other)
+	f.fetchNextLink(roletest.Relay, 0)
+	// A block has come first.
+	f.delivered[roletest.Sender]++
+	f.supplyLinks(roletest.Relay, outdatedLinks...)
 	f.claim(roletest.Other, 100)
-	f.requireFetches(time.Minute, 0)
-	f.claim(roletest.Other, 100)
-	f.requireFetches(time.Second, 1)
+	f.requireFetches(f.Member.Timing.TickInterval, 0)
 }
 
 func TestDisconnectionDiscardsAClaim(t *testing.T) {
@@ -196,11 +216,10 @@ func TestUnansweredFetchesInARowAskForLess(t *testing.T) {
 	for range 5 {
 		f.claim(roletest.Other, 100)
 		roletest.RequireEqual(t, "size shift with replies", f.requireFetches(time.Second, 1)[0].Message.SizeShift, 0)
-		f.HandleSupply(roletest.Other, &wire.Supply{Purpose: wire.PurposeCatchUp, Deliveries: make([]evidence.Delivery, 1)})
+		f.HandleSupply(roletest.Other, &wire.Supply{Purpose: wire.PurposeCatchUp, Deliveries: outdatedLinks})
 	}
-	for peer := range 3 {
-		f.claim(peer+1, 100)
-	}
+	f = newTestedFetcher(t)
+	f.claimFromPeers(3)
 	roletest.RequireEqual(t, "size shift without replies", f.requireFetches(time.Second, 3)[2].Message.SizeShift, 1)
 	for range 5 {
 		f.replySize.RecordReply(10*time.Second, 0, f.Member.Timing.MinTimeout)

@@ -1,13 +1,10 @@
 package catchup
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
-	"github.com/hillcrest-clearing/quorate/evidence"
 	"github.com/hillcrest-clearing/quorate/internal/broadcast/roletest"
-	"github.com/hillcrest-clearing/quorate/internal/testkit/knownbug"
 )
 
 const (
@@ -23,7 +20,7 @@ func (f *testedFetcher) fetchNextLink(peer int, duration time.Duration) {
 }
 
 func (f *testedFetcher) supplyNextLink(peer int) {
-	f.supplyLinks(peer, evidence.Delivery{Link: &evidence.Link{Ready: &evidence.Ready{}}})
+	f.supplyLinks(peer, buildDelivery(roletest.Sender, f.delivered[roletest.Sender]+1, 0))
 }
 
 // startLateReplies has faultyPeer answer one Fetch after lateReplyTime. Its false claim gets it the next Fetch too.
@@ -71,10 +68,9 @@ func TestDroppedFetchDoesNotLetAFaultyPeerPostponeFetches(t *testing.T) {
 func TestSlowRepliesOfHonestPeersPreventACopyOfTheNextOmittedLink(t *testing.T) {
 	f := newTestedFetcher(t)
 	replyTime := ComputeMaxLag(f.Member.Roster) / 4
-	for _, peer := range []int{roletest.Relay, roletest.Sender} {
-		f.fetchNextLink(peer, replyTime)
-		f.supplyNextLink(peer)
-	}
+	f.fetchNextLink(roletest.Relay, replyTime)
+	f.claim(roletest.Sender, 1)
+	f.supplyNextLink(roletest.Relay)
 	f.claimFromPeers(3)
 	f.requireFetches(replyTime, 1)
 }
@@ -89,9 +85,5 @@ func TestOneLateHonestReplyDoesNotPostponeTheFetchesOfAMemberThatStaysBehind(t *
 	f.supplyNextLink(stalledPeer)
 	f.requireFetches(lateReplyTime, 0)
 	f.supplyNextLink(faultyPeer)
-	var violation error
-	if timeout, limit := f.computeRetryTimeout(), ComputeMaxLag(f.Member.Roster)/2; timeout > limit {
-		violation = fmt.Errorf("the retry timeout is %s, expected at most %s", timeout, limit)
-	}
-	knownbug.ExpectFailure(t, "F294", violation)
+	roletest.RequireBetween(t, "retry timeout", f.timer.computeTimeout(), 0, ComputeMaxLag(f.Member.Roster)/2)
 }

@@ -40,7 +40,7 @@ func (f *testedFetcher) countFetchesUntil(maxCount int, isExpected func(peer int
 		if isExpected(peer) {
 			break
 		}
-		f.AdvanceTime(provenPeerInterval * 6 / 10)
+		f.AdvanceTime(600 * time.Millisecond)
 		f.supplyLinks(peer, buildDelivery(firstFaultyPeer, f.delivered[firstFaultyPeer]+1, wire.MaxSupplyBytes))
 	}
 	return fetchCount
@@ -96,9 +96,7 @@ func TestOnlyNewCommonlyClaimedLinksProveAPeer(t *testing.T) {
 		f.claimFromPeers(test.claimCount)
 		f.startFetch()
 		peer := roletest.RequireSent[*wire.Fetch](f.Fixture, 1)[0].To
-		// A further Fetch to peer would reset isProven.
-		f.sources[peer].claimedAt = f.Member.Now.Counter
 		f.supplyLinks(peer, test.links...)
-		roletest.RequireEqual(t, "isProven after a link that is "+name, f.sources[peer].isProven, test.expected)
+		roletest.RequireEqual(t, "whether a link counts that is "+name, f.timer.size > wire.MaxSupplyBytes/4, test.expected)
 	}
 }

@@ -1,13 +1,11 @@
 package catchup
 
 import (
-	"fmt"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/hillcrest-clearing/quorate/internal/broadcast/roletest"
-	"github.com/hillcrest-clearing/quorate/internal/testkit/knownbug"
 	"github.com/hillcrest-clearing/quorate/internal/wire"
 )
 
@@ -64,9 +62,5 @@ func measureLinkDeficit(t *testing.T, hasPushes bool) uint64 {
 
 func TestMemberCatchesUpIfFaultyPeersPushLinks(t *testing.T) {
 	roletest.RequireEqual(t, "link deficit without pushes", measureLinkDeficit(t, false), 0)
-	var violation error
-	if deficit := measureLinkDeficit(t, true); deficit > 0 {
-		violation = fmt.Errorf("the link deficit went from %d to %d, expected 0", initialLinkDeficit, deficit)
-	}
-	knownbug.ExpectFailure(t, "F345", violation)
+	roletest.RequireEqual(t, "link deficit with pushes", measureLinkDeficit(t, true), 0)
 }

@@ -38,10 +38,12 @@ func TestLateRepliesOfOnePeerPostponeNoFetchFromAnother(t *testing.T) {
 		}
 		return elapsed
 	}
+	replyTime := 2 * f.Member.Timing.MinTimeout
 	for range 40 {
 		waitForFetch(roletest.Other)
-		f.AdvanceTime(min(2*max(f.replyTime, f.Member.Timing.MinTimeout), fetchTimeout))
-		f.supplyLink(false)
+		f.AdvanceTime(replyTime)
+		replyTime = min(replyTime*9/8, fetchTimeout)
+		f.supplyNextLink(roletest.Other)
 	}
 	waitForFetch(roletest.Other)
 	roletest.RequireBetween(t, "wait for the fetch from another peer", waitForFetch(roletest.Sender), 0, 4*f.Member.Timing.MinTimeout)

@@ -1,6 +1,8 @@
 package catchup
 
 import (
+	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -47,20 +49,21 @@ func TestSilentFaultyClaimantsCauseNoBackoff(t *testing.T) {
 			f.claimFromPeers(faultBound)
 			f.Tick()
 		})
-		roletest.RequireBetween(t, "retry timeout", f.computeRetryTimeout(), 0, f.Member.Timing.MinTimeout)
+		roletest.RequireBetween(t, "retry timeout", f.timer.computeTimeout(), 0, f.Member.Timing.MinTimeout)
 	}
 }
 
-func TestSilentProvenPeersCauseNoBackoff(t *testing.T) {
+func TestSilentPeersWithTheHighestRatesAreNotAskedInARow(t *testing.T) {
 	f := newLargeFetcher(t)
-	f.AdvanceTime(provenPeerInterval)
 	f.claimFromPeers(60)
-	faultBound := f.Member.Roster.GetFaultBound()
-	for peer := range faultBound {
-		f.sources[peer+1].isProven = true
+	for peer := firstFaultyPeer; peer < 61; peer++ {
+		f.sources[peer].rate = wire.MaxSupplyBytes
 	}
+	faultBound := f.Member.Roster.GetFaultBound()
 	f.RunTicks(time.Duration(faultBound)*f.Member.Timing.MinTimeout, f.Tick)
-	roletest.RequireBetween(t, "count of fetches", len(roletest.TakeSent[*wire.Fetch](f.Fixture)), faultBound+1, 2*faultBound)
+	fetches := roletest.TakeSent[*wire.Fetch](f.Fixture)
+	isToHonestPeer := func(fetch roletest.Sent[*wire.Fetch]) bool { return fetch.To < firstFaultyPeer }
+	roletest.RequireBetween(t, "index of the first fetch to an honest peer", slices.IndexFunc(fetches, isToHonestPeer), 1, faultBound)
 }
 
 func TestRepliesWithOldLinksCauseNoBackoff(t *testing.T) {
@@ -70,21 +73,33 @@ func TestRepliesWithOldLinksCauseNoBackoff(t *testing.T) {
 		f.RunTicks(f.Member.Timing.MinTimeout, func() {
 			f.Tick()
 			for _, fetch := range roletest.TakeSent[*wire.Fetch](f.Fixture) {
-				f.HandleSupply(fetch.To, &wire.Supply{Purpose: wire.PurposeCatchUp, Deliveries: make([]evidence.Delivery, 1)})
+				f.HandleSupply(fetch.To, &wire.Supply{Purpose: wire.PurposeCatchUp, Deliveries: outdatedLinks})
 			}
 			f.claimFromPeers(3)
 		})
 	}
-	roletest.RequireBetween(t, "retry timeout", f.computeRetryTimeout(), 0, f.Member.Timing.MinTimeout)
+	roletest.RequireBetween(t, "retry timeout", f.timer.computeTimeout(), 0, f.Member.Timing.MinTimeout)
 }
 
-func TestPeerWithALateFullReplyIsNotPreferred(t *testing.T) {
-	for replyTime, expected := range map[time.Duration]bool{provenPeerInterval / 2: true, 2 * provenPeerInterval: false} {
-		f := newLargeFetcher(t)
-		f.claim(roletest.Other, 1)
-		f.requireFetches(replyTime, 1)
-		f.claimFromPeers(60)
-		f.supplyLinks(roletest.Other, buildDelivery(roletest.Sender, 1, wire.MaxSupplyBytes))
-		roletest.RequireEqual(t, "isProven after "+replyTime.String(), f.sources[roletest.Other].isProven, expected)
+// K180: under contention, half of the replies were copies.
+func TestRepliesOfVaryingDurationCauseFewCopies(t *testing.T) {
+	const replyCount, baseTime = 60, 300 * time.Millisecond
+	_, fetchCount := measureCatchUp(t, baseTime, func(random *rand.Rand, linkCount int, delay time.Duration) (int, time.Duration) {
+		return linkCount, delay + time.Duration(random.Int64N(int64(delay)))
+	})
+	roletest.RequireBetween(t, "count of fetches", fetchCount, replyCount, replyCount*5/4)
+}
+
+func TestPeerWithAHigherRateIsPreferredWithinItsShare(t *testing.T) {
+	f := newLargeFetcher(t)
+	f.claimFromPeers(60)
+	f.startFetch()
+	var peers []int
+	for _, replyTime := range []time.Duration{100, 100, 100, 10, 100} {
+		peers = append(peers, roletest.RequireSent[*wire.Fetch](f.Fixture, 1)[0].To)
+		f.AdvanceTime(replyTime * time.Millisecond)
+		f.supplyLinks(peers[len(peers)-1], buildDelivery(roletest.Sender, f.delivered[roletest.Sender]+1, wire.MaxSupplyBytes))
 	}
+	roletest.RequireElements(t, "peers", peers, peers[0], peers[0], peers[0], peers[3], peers[3])
+	roletest.RequireEqual(t, "whether a fourth reply exceeds the share", peers[3] != peers[0], true)
 }

@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/hillcrest-clearing/quorate/internal/testkit/knownbug"
 	"github.com/hillcrest-clearing/quorate/internal/wire"
 )
 
@@ -49,7 +48,9 @@ func TestMemberOnSlowDownlinkCatchesUpUnderLoad(t *testing.T) {
 			if err := checkCatchUpUnderLoad(t, test[0], 5*test[1]); err != nil {
 				t.Errorf("at five times the rate: %v", err)
 			}
-			knownbug.ExpectFailure(t, "F311", checkCatchUpUnderLoad(t, test[0], test[1]))
+			if err := checkCatchUpUnderLoad(t, test[0], test[1]); err != nil {
+				t.Error(err)
+			}
 		})
 	}
 }
