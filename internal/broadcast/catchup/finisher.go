@@ -33,6 +33,8 @@ type Finisher struct {
 	pausedUntil, steadyPausedUntil time.Duration
 	// hasSlowLinks is the state of the links at the last tick.
 	hasSlowLinks bool
+	// overtakenBefore is the latest start of a timer that has ended. The relay has passed over the links of earlier ones.
+	overtakenBefore time.Duration
 }
 
 // Relay is this member as a relay.
@@ -69,8 +71,7 @@ func (f *Finisher) Tick() {
 	hadSlowLinks := f.hasSlowLinks
 	f.hasSlowLinks = f.member.SpreadTime > 0
 	// A new term may have a backlog, unless the faulty senders alone can account for the overdue links.
-	isSteady := !f.hasSlowLinks &&
-		(f.isGroupSteady(f.getBaseDelay()) || f.isGroupSteady(0) && f.countOverdueSenders() <= f.member.Roster.GetFaultBound())
+	isSteady := f.isGroupSteady(f.getBaseDelay()) || f.isGroupSteady(0) && f.countOverdueSenders() <= f.member.Roster.GetFaultBound()
 	isDue := func(dueAt, steadyDueAt time.Duration) bool { return now >= dueAt || isSteady && now >= steadyDueAt }
 	var dueSenders []int
 	for sender := range f.timers {
@@ -78,6 +79,9 @@ func (f *Finisher) Tick() {
 		isFinished := len(f.chains.GetCertified(sender)) == 0
 		timer.height = min(timer.height, f.chains.GetLockedHead(sender, timer.lockedBy).Height)
 		if deliveredHeight := f.chains.GetDeliveredHeight(sender); isFinished || timer.nextAt == 0 || deliveredHeight >= timer.height {
+			if timer.nextAt != 0 {
+				f.overtakenBefore = max(f.overtakenBefore, timer.startedAt)
+			}
 			*timer = finishTimer{height: f.chains.GetHead(sender).Height, lockedBy: f.member.Now.Time.Latest, startedAt: now}
 		}
 		switch {
@@ -95,10 +99,16 @@ func (f *Finisher) Tick() {
 
 // getDueTimes returns nextAt and steadyAt of timer. On a busy host, drawAttempt replaces their random part and their backoff.
 func (f *Finisher) getDueTimes(timer *finishTimer) (dueAt, steadyDueAt time.Duration) {
+	dueAt, steadyDueAt = timer.nextAt, timer.steadyAt
 	if f.member.Now.IsHostBusy {
-		return timer.startedAt + f.getBaseDelay(), timer.startedAt + f.getSteadyDelay()
+		dueAt, steadyDueAt = timer.startedAt+f.getBaseDelay(), timer.startedAt+f.getSteadyDelay()
 	}
-	return timer.nextAt, timer.steadyAt
+	// On slow links no wait shows that the relay ignores a link, unless it is idle or has served a later one. Later attempts send links.
+	isIgnored := f.member.PeakCycleTime == 0 || timer.startedAt < f.overtakenBefore
+	if f.hasSlowLinks && (!isIgnored || timer.attemptCount > 0) {
+		return dueAt, dueAt
+	}
+	return dueAt, steadyDueAt
 }
 
 // drawAttempt limits all busy hosts together to about one attempt in each RelayTimeout, for any number of due senders. An attempt
@@ -142,7 +152,11 @@ func (f *Finisher) getBaseDelay() time.Duration { return 8 * f.member.RelayTimeo
 // getSteadyDelay is the base delay where a block cannot prolong a stall. A link can wait for two timers and
 // a fetch, and the members stop being live unless that fits the maximal lag less the age of a poll.
 func (f *Finisher) getSteadyDelay() time.Duration {
-	return min(f.getBaseDelay(), max(f.member.RelayTimeout/2, ComputeMaxLag(f.member.Roster)/8))
+	delay := ComputeMaxLag(f.member.Roster) / 8
+	if !f.hasSlowLinks {
+		delay = max(delay, f.member.RelayTimeout/2)
+	}
+	return min(f.getBaseDelay(), delay)
 }
 
 // computeFinisherSpread returns the random part of a timer, in delays. The first of all members' timers then expires soon after one delay.

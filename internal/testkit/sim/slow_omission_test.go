@@ -1,11 +1,9 @@
 package sim
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
-	"github.com/hillcrest-clearing/quorate/internal/testkit/knownbug"
 	"github.com/hillcrest-clearing/quorate/internal/wire"
 )
 
@@ -54,18 +52,24 @@ func TestMembersThatASenderOmitsStayLiveOnSlowLinks(t *testing.T) {
 	}
 }
 
-// The faulty sender shows one certificate to all members. The faulty relay ignores it.
+// The faulty sender shows one certificate to all members. The faulty relay ignores it, and is idle or serves the other senders.
 func TestMembersOnSlowLinksStayLiveIfTheRelayIgnoresACertifiedLink(t *testing.T) {
 	const duration = 40 * time.Second
-	attacker, others := startSlowGroup(t)
-	relay, honest := others[0], others[1:]
-	attacker.dropsMessage = func(_ *host, to int, message wire.Message) bool {
-		return to == relay.member && message.GetKind() == wire.KindSupply
+	for _, hasLoad := range []bool{false, true} {
+		attacker, others := startSlowGroup(t)
+		relay, honest := others[0], others[1:]
+		attacker.dropsMessage = func(_ *host, to int, message wire.Message) bool {
+			return to == relay.member && message.GetKind() == wire.KindSupply
+		}
+		attacker.scheduleRepeatedly(50*time.Millisecond, func() bool {
+			if hasLoad {
+				honest[0].publish(make([]byte, 500))
+			}
+			return true
+		})
+		attacker.certifyOpening(listMembers(attacker.roster))
+		if behindTime := attacker.measureBehindTime(honest, duration); behindTime > 0 {
+			t.Errorf("with load %t, an honest member is not current for %s of %s", hasLoad, behindTime, duration)
+		}
 	}
-	attacker.certifyOpening(listMembers(attacker.roster))
-	var violation error
-	if behindTime := attacker.measureBehindTime(honest, duration); behindTime > 0 {
-		violation = fmt.Errorf("an honest member is not current for %s of %s", behindTime, duration)
-	}
-	knownbug.ExpectFailure(t, "F264", violation)
 }
