@@ -26,4 +26,9 @@ Two later attempts avoid both: only a link's first attempt, which sends no links
 Neither is kept. The first leaves refusals, and the second slows a congested group without faulty senders. With either, faulty senders could presumably make many members relay a block
 for each further link, on links that are already full. That load was not measured, nor were large links or real nodes.
 
-This is **open**: `TestMembersOnSlowLinksStayLiveIfTheRelayIgnoresACertifiedLink` in `sim` is expected to fail.
+**Fix.** Evidence replaces the wait. A first attempt has the delay of an eighth of the maximal lag if the relay is idle, or if a link that was locked later has been delivered.
+An honest relay confirms links in order, however congested it is, so the bandwidth test delivers exactly the same bulletins as without the rule, in all three cases.
+
+**Limit,** by reading. A relay that always has a block in flight, and has no link at all delivered, still gets the long delay. So does a link that most voters lack.
+
+**Test.** `TestMembersOnSlowLinksStayLiveIfTheRelayIgnoresACertifiedLink` in `sim`, with an idle relay and a busy one.

@@ -32,7 +32,7 @@ If single omitted links take over a third of the maximal lag, the member asks a 
 
 ## Several faulty peers in a row
 
-**Open.** Until honest replies have lowered an outdated time, each fetch from a faulty peer delays the next by up to a third of the maximal lag.
+Until honest replies have lowered an outdated time, each fetch from a faulty peer delays the next by up to a third of the maximal lag.
 The member picks among the claimants at random, so it sometimes picks enough faulty ones in a row to be no longer live. This was found by reading and shown in the simulator, not on real processes.
 
 **How it shows.** One honest reply takes 4 s. All `f` faulty members then claim false heights, answer each fetch after 0.5 s, and send the victim nothing else.
@@ -52,10 +52,12 @@ But slow honest replies cause such fetches too. Without any faulty member, one o
 The other simulated slow links were unchanged. That trades seconds under an attack for a longer refusal without one, so neither was kept.
 A preference for peers whose last claim was true was not built: a faulty peer can make true claims and still not reply.
 
-**Test.** `TestOmittedMemberStaysLiveAfterOneLateHonestReply` in `sim`, marked as a known bug.
+**Test.** `TestOmittedMemberStaysLiveAfterOneLateHonestReply` in `sim`.
 
 ## A member that stays behind
 
-**Open.** For [slow downlinks](delivery-order.md), the limit spares a time for `(f+1)` × 5 s after its fetch, while `f+1` peers claim to be ahead. One tick without that ends the exemption,
+For [slow downlinks](delivery-order.md), the limit spares a time for `(f+1)` × 5 s after its fetch, while `f+1` peers claim to be ahead. One tick without that ends the exemption,
 so single omitted links do not use it. But a faulty sender can omit each link before the member has the previous one. The retry timeout is then 5 s, and at most 1.25 s without the exemption
 (`TestOneLateHonestReplyDoesNotPostponeTheFetchesOfAMemberThatStaysBehind`). Without it, a member on a slow downlink may never catch up, with no faulty member at all, so it stays.
+
+**Closed** by [the choice of a supplier by its rate](supplier-choice.md), which replaces the rules above.

@@ -10,7 +10,7 @@ The expiry also discarded the peer's claim, whose renewal waits behind the reply
 Traces showed two further causes. F294's limit on outdated reply times cuts the retry timeout to 0.83 s whenever the member reaches an old claim, although one link takes 1.25 s.
 And the reply size doubles after a reply of 3 s. The next reply then expires, and so never halves the size.
 
-**Not fixed.** Five changes were tried:
+Five changes were tried:
 
 - A: the first reply to an expired fetch raises the reply time if it advances a chain.
 - B: a peer with an expired fetch still counts for the backoff.
@@ -32,4 +32,6 @@ The machine was heavily loaded. Only A, C and E together caught up as processes,
 C lets silent faulty peers cost 5 s each for a longer time. E would keep replies at the smallest size if the peers' disks cause the delay.
 A alone passed the tests of F254, F255 and F294, but the member does not catch up, and a faulty peer can defer the reply that raises the timeout to a moment of its choice.
 
-**Test.** `TestMemberOnSlowDownlinkCatchesUpUnderLoad` in `sim`, marked as a known bug.
+**Test.** `TestMemberOnSlowDownlinkCatchesUpUnderLoad` in `sim`.
+
+**Closed** by [the choice of a supplier by its rate](supplier-choice.md), which replaces the rules above.

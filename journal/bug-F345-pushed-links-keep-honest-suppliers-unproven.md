@@ -1,4 +1,4 @@
-# F345: pushed links keep honest suppliers unproven (open)
+# F345: pushed links keep honest suppliers unproven
 
 **Found by** a model-run tester of [F323's fix](bug-F323-faulty-suppliers-take-every-fetch.md), with 4 faulty members of 13. The code before that fix has the bug too.
 The victim had a round trip of 90 ms to the honest members, and none to the faulty ones. It was stopped for 20 s under 20 bulletins of 90 kB a second.
@@ -13,4 +13,6 @@ With either, the member in the test caught up. The package's other tests passed,
 Neither was kept. By reading, they let a faulty peer earn the preference with duplicates, without advancing any chain, which could be worse than this bug.
 Neither ran in `internal/sim` or on real processes. The next option to try adds a preference among proven peers by bytes per reply time.
 
-**Test.** `TestMemberCatchesUpIfFaultyPeersPushLinks` in `catchup` is marked as expected to fail. Its deficit grows from 400 to 878 links in 100 simulated seconds. Without the pushes, the member catches up.
+**Test.** `TestMemberCatchesUpIfFaultyPeersPushLinks` in `catchup`. Before the fix its deficit grew from 400 to 878 links in 100 simulated seconds. Without the pushes, the member catches up.
+
+**Closed** by [the choice of a supplier by its rate](supplier-choice.md), which replaces the rules above.

@@ -12,6 +12,11 @@ Simulated, 61 members at three sites, with 1.2 s of load from the instant at whi
 **Cause,** by reading. A member holds its deliveries until a poll covers the instant at which it became current. Three phases took about as long for a first bulletin
 as for the first polls, which therefore had no link to wait for. Now the replies have links, whose release needs a survey, and 60 requests of one take 300 ms after the burst.
 
-No fix was tried. The hold gives [the delivery order](delivery-order.md) after an outage, and a starting member cannot tell that it has missed nothing.
+**Fix.** The hold gives [the delivery order](delivery-order.md) after an outage, and a starting member cannot tell that it has missed nothing. So it stays, and is shorter.
+
+| Change, one seed | p99 |
+| --- | --- |
+| A survey that starts after the member has become current ends the hold too | 306 ms |
+| And the first poll after an outage asks all peers at once | 79 to 84 ms |
 
 **Test.** `TestLoadAtAColdStartIsNotHeld` in `sim`, with the limit and the start of the three-phase test.
