@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
@@ -42,6 +43,22 @@ func TestPollsOfALargeGroupTakeFewMessagesDespiteFaultyCollectors(t *testing.T) 
 	rate := float64(messageCount) / float64(len(honest)) / duration.Seconds()
 	if t.Logf("%.1f messages a second for each member", rate); rate > maxRate {
 		t.Errorf("a member sends %.1f messages a second, expected at most %d", rate, maxRate)
+	}
+}
+
+func TestPollCertificatesPassThroughTheTree(t *testing.T) {
+	t.Parallel()
+	const treeMemberCount = 25
+	settings := buildHealthySettings(treeMemberCount)
+	settings.runsPeerLayer, settings.forcesCollectors = true, true
+	s := newSimulation(settings, rand.New(rand.NewPCG(0, 0)), nil)
+	s.dropsMessage = func(_ *host, _ int, message wire.Message) bool {
+		return message.GetKind() == wire.KindHeads || message.GetKind() == wire.KindProgress
+	}
+	s.startHosts()
+	s.runFor(3 * time.Second)
+	if behindTime := s.measureBehindTime(s.hosts, broadcast.ComputeMaxLag(s.roster)); behindTime > 0 {
+		t.Errorf("a member is not current for %s, expected 0s", behindTime)
 	}
 }
 
