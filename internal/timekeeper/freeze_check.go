@@ -188,11 +188,11 @@ type queryWave struct {
 }
 
 // computeSpareCount returns the spareCount of a wave after one in which silentCount peers did not reply.
-// With f+1 a wave needs no reply of a faulty peer, and has 2f+1 queries.
+// With f+1 a wave needs no reply of a faulty peer, and has 2f+1 queries. A host that can afford those saves a second wave.
 func (k *Keeper) computeSpareCount(silentCount int) int {
-	const minSpareCount = 8
 	faultBound := k.config.Roster.GetFaultBound()
-	if maySampleHave(faultBound, faultBound) {
+	minSpareCount := min(2+faultBound/8, 8)
+	if maySampleHave(faultBound, faultBound) && k.getExcessProcessorDelay() == 0 {
 		return faultBound + 1
 	}
 	return min(minSpareCount+2*silentCount, faultBound+1)
@@ -200,9 +200,14 @@ func (k *Keeper) computeSpareCount(silentCount int) int {
 
 // getQueryCost makes more calls share a check on slow links or a busy host. The latter adds at most a second to a check of all peers.
 func (k *Keeper) getQueryCost() time.Duration {
-	const idleProcessorDelay = 10 * time.Millisecond
-	processorCost := min((time.Duration(k.processorDelay.Load())-idleProcessorDelay)/4, time.Second/time.Duration(len(k.config.Roster.Members)))
+	processorCost := min(k.getExcessProcessorDelay()/2, time.Second/time.Duration(len(k.config.Roster.Members)))
 	return max(queryCost, queryByteCost*time.Duration(k.byteTime.Load()), processorCost)
+}
+
+// getExcessProcessorDelay is 0 on a host with spare processors.
+func (k *Keeper) getExcessProcessorDelay() time.Duration {
+	const idleProcessorDelay = 4 * time.Millisecond
+	return max(0, time.Duration(k.processorDelay.Load())-idleProcessorDelay)
 }
 
 // SetProcessorDelay records how long this node has recently waited for a processor. It takes no lock.
@@ -216,8 +221,11 @@ func (k *Keeper) sendTimeQueries(check *freezeCheck, wave *queryWave, now time.D
 	for wave.visitedCount < len(sample.peers) && (wave.visitedCount < sample.size || wave.sentCount < sample.faultBound+wave.spareCount) {
 		checker.mutex.Lock()
 		peer := sample.getPeer(wave.visitedCount)
+		_, hasReplied := check.replies[peer]
 		checker.mutex.Unlock()
-		if wave.visitedCount++; k.config.SendSerially(peer, query) {
+		if wave.visitedCount++; hasReplied {
+			wave.sentCount++
+		} else if k.config.SendSerially(peer, query) {
 			wave.sentCount++
 			checker.queryBudget.Charge(now, k.getQueryCost())
 		}

@@ -285,6 +285,23 @@ func TestCheckSendsNoQueriesAfterItsConfirmation(t *testing.T) {
 	})
 }
 
+func TestBusyHostSendsFewerQueries(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const checkCount, processorDelay = 5, 24 * time.Millisecond
+		member := startMachines(t, 13)[0]
+		member.keeper.SetProcessorDelay(processorDelay)
+		member.queryCount.Store(0)
+		startedAt := time.Now()
+		for range checkCount {
+			member.expectTime(t)
+		}
+		maxCount := int64(checkCount * 2 * member.keeper.config.Roster.GetFaultBound())
+		if queryCount, elapsed := member.queryCount.Load(), time.Since(startedAt); queryCount > maxCount || elapsed < checkCount*processorDelay {
+			t.Errorf("%d queries in %s, expected at most %d in at least %s", queryCount, elapsed, maxCount, checkCount*processorDelay)
+		}
+	})
+}
+
 func TestCheckRepeatsLostQueries(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		member := startMachines(t, 4)[0]
