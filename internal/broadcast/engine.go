@@ -76,13 +76,13 @@ type Engine struct {
 	View
 	nextTickAt time.Duration
 	tickCount  int
-	// writtenAt is when the write in progress started. verifyTime is a recent mean.
-	writtenAt, verifyTime time.Duration
+	// writtenAt is when the write in progress started, or local.Never. syncTime and verifyTime are recent means.
+	writtenAt, syncTime, verifyTime time.Duration
 }
 
 // NewEngine starts a member from the heads and locks on its disk, which may be old or empty.
 func NewEngine(config Config, heads []evidence.Head, locks durable.Locks, now Now) *Engine {
-	engine := &Engine{View: View{roles: newRoles(config, heads, locks, now)}, nextTickAt: now.Counter}
+	engine := &Engine{View: View{roles: newRoles(config, heads, locks, now)}, nextTickAt: now.Counter, writtenAt: local.Never}
 	if config.Roster.IsLargeGroup() || config.ForcesCollectors {
 		engine.roles.poll.UseCollectors()
 	}
@@ -96,6 +96,7 @@ func (e *Engine) applyInput(now Now, input func()) {
 		e.roles.election.ExcusePause(pauseLength)
 		e.roles.witness.ExcusePause(pauseLength)
 	}
+	e.roles.member.RecordWaits(now.Counter-e.nextTickAt, now.Counter-min(e.writtenAt, now.Counter))
 	e.roles.sequencer.StartInput()
 	input()
 	e.roles.finishInput()
@@ -144,8 +145,9 @@ func (e *Engine) Tick(now Now) {
 			return
 		}
 		member := e.roles.member
+		member.Load.DecayAtTick()
 		e.nextTickAt = now.Counter + member.Timing.TickInterval
-		e.roles.election.RecordLocalTime(member.SyncTime + 2*e.verifyTime)
+		e.roles.election.RecordLocalTime(e.syncTime + 2*e.verifyTime)
 		e.roles.tick()
 		if e.tickCount++; e.tickCount%repeatTickCount != 0 {
 			return
@@ -223,7 +225,9 @@ func (e *Engine) TakeWrite(now Now, isSnapshot bool) Write {
 // ConfirmSync reports that the write of the last TakeWrite is durable and readable.
 func (e *Engine) ConfirmSync(now Now) {
 	e.applyInput(now, func() {
-		e.roles.member.SyncTime = e.smoothLocalTime(e.roles.member.SyncTime, now.Counter-e.writtenAt)
+		e.syncTime = e.smoothLocalTime(e.syncTime, now.Counter-e.writtenAt)
+		e.writtenAt = local.Never
+		e.roles.member.Load.DecayAtWrite()
 		e.roles.poll.HandleSync(e.roles.writes.ConfirmSync().Deliveries)
 	})
 }

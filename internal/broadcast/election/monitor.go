@@ -74,7 +74,7 @@ func newMonitor(member *local.Member) monitor {
 // getFloor returns the part of a cycle for which no relay is to blame. A vote waits until
 // the earliest bound of trusted time has passed a stamp that covers the latest bounds, so a wide interval delays it.
 func (m *monitor) getFloor() time.Duration {
-	floor := 2*m.member.Now.RoundTrip + m.localTime + m.member.SpreadTime
+	floor := 2*m.member.Now.RoundTrip + m.localTime + max(m.member.SpreadTime, m.member.Load.LinkDelay)
 	if limits := m.member.Roster.Limits; m.member.Now.HasTime {
 		floor += min(max(0, m.member.Now.Time.GetWidth()-limits.StampWindow/2), limits.BlockLifetime)
 	}
@@ -86,7 +86,7 @@ func (m *monitor) getAllowance() time.Duration {
 	// One term may be a liar's, which can be slow, or the fastest if the liars vote in no other.
 	means := m.references
 	slices.Sort(means[:])
-	return m.applyBackoff(max(floorFactor*m.getFloor(), means[(referenceCount-1)/2]*tolerancePercent/100))
+	return m.applyBackoff(max(floorFactor*m.getFloor(), m.member.Load.GetHostDelay(), means[(referenceCount-1)/2]*tolerancePercent/100))
 }
 
 func (m *monitor) applyBackoff(base time.Duration) time.Duration {
@@ -100,7 +100,7 @@ func (m *monitor) mayBeBeaten() bool {
 
 // getLimit returns the time by which one cycle may exceed the usual one.
 func (m *monitor) getLimit() time.Duration {
-	return max(m.applyBackoff(m.member.Timing.MinTimeout/2), m.getAllowance(), m.estimateChangeTime())
+	return max(m.applyBackoff(m.member.Timing.MinTimeout/2), m.getAllowance(), 3*m.member.Load.GetHostDelay(), m.estimateChangeTime())
 }
 
 // estimateChangeTime returns the delay that a change of relay causes on hosts as busy as this one, where a

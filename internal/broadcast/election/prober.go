@@ -66,7 +66,7 @@ func (p *prober) handleProbe(from int, probe *wire.Probe) {
 	if !probe.IsPadded {
 		*start = probeStart{nonce: probe.Nonce, receivedAt: now}
 	} else if start.nonce == probe.Nonce {
-		p.member.Send(from, &wire.ProbeReply{Nonce: probe.Nonce, Gap: now - start.receivedAt})
+		p.member.Send(from, &wire.ProbeReply{Nonce: probe.Nonce, Gap: max(0, now-start.receivedAt-p.member.Load.ProcessorDelay)})
 	}
 }
 
@@ -76,7 +76,8 @@ func (p *prober) handleReply(from int, reply *wire.ProbeReply) {
 		return
 	}
 	// A peer cannot claim more than the time since the probe. TCP's slow start takes up to two round trips of that.
-	transferTime := min(max(0, reply.Gap), member.Now.Counter-p.firstSentAt) - 2*member.Distance
+	transferTime := min(max(0, reply.Gap), member.Now.Counter-p.firstSentAt) - 2*member.Distance - member.Load.ProcessorDelay
+	member.Load.LinkDelay = min(max(0, local.SpreadCopyCount*transferTime), member.Timing.MinSpreadTime)
 	// Links near the threshold give results on both sides of it, so slow ones count as fast only far below it.
 	threshold := member.Timing.MinSpreadTime
 	if member.SpreadTime > 0 {

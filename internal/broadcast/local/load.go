@@ -16,7 +16,10 @@ func (l Load) GetHostDelay() time.Duration { return l.ProcessorDelay + l.SyncTim
 
 // RecordWaits takes the time by which the next tick is overdue, and the age of the running write or 0.
 func (m *Member) RecordWaits(timerDelay, writeAge time.Duration) {
-	m.Load.ProcessorDelay = max(m.Load.ProcessorDelay, min(timerDelay, m.Timing.AnswerWindow/4))
+	// A longer delay is a pause of the process, which predicts no further one.
+	if timerDelay < m.Timing.AnswerWindow/2 {
+		m.Load.ProcessorDelay = max(m.Load.ProcessorDelay, min(timerDelay, m.Timing.AnswerWindow/4))
+	}
 	m.Load.SyncTime = max(m.Load.SyncTime, min(writeAge, m.Timing.AnswerWindow/2))
 }
 

@@ -60,8 +60,6 @@ type Member struct {
 	CycleTime, RelayTimeout time.Duration
 	// PeakCycleTime is the length of the running cycle, or of a long one that has just ended. A relay can raise it.
 	PeakCycleTime time.Duration
-	// SyncTime is the recent duration of a write and its sync.
-	SyncTime time.Duration
 	// Load is this member's own.
 	Load Load
 	// SpreadTime is the time that wire.ProbePaddingSize bytes take to reach all members, or 0 unless the links are slow.

@@ -1,7 +1,6 @@
 package relay
 
 import (
-	"math/bits"
 	"slices"
 	"time"
 
@@ -11,12 +10,12 @@ import (
 )
 
 const (
-	// arrivalSampleCount is the number of recent blocks of one size class that predict the next.
+	// arrivalSampleCount is the number of recent blocks that predict the next.
 	arrivalSampleCount = 32
-	// Each of sizeClassCount classes is for twice the size of the previous one, from firstClassSize.
-	sizeClassCount, firstClassSize = 10, 2 << 10
-	// fastByteTime is what one more byte adds to the arrival of a block on links of 1 Gbit/s.
-	fastByteTime = 64 * time.Nanosecond
+	// On idle hosts with links of 1 Gbit/s, a block arrives after about fixedDelay, and fastByteTime for each byte.
+	fixedDelay, fastByteTime = 3 * time.Millisecond, 48 * time.Nanosecond
+	// overheadSize stands for the certificate and the envelopes or shards of a block.
+	overheadSize = 24 << 10
 	// slowCopyCount is about the number of copies of a block, or of its shards, that a slow uplink sends until f+1 voters hold it.
 	slowCopyCount = 4
 )
@@ -25,16 +24,22 @@ const (
 // too early, its fresh links are proposed again. If they end much later, the voters wait, and the intervals are wide.
 type arrivalPredictor struct {
 	member *local.Member
-	// delays has, by size class, the recent times from the departure of a block to its arrival, oldest first.
-	delays [sizeClassCount][]time.Duration
-	// hasSlowLinks is the state of the links in which delays were measured.
+	// samples are oldest first.
+	samples []arrivalSample
+	// hasSlowLinks is the state of the links in which samples were measured.
 	hasSlowLinks bool
 	// recent are the blocks whose votes are still arriving, oldest first. Those beyond a quorum count too.
 	recent []*blockArrivals
 	// lastRound is that of the last block.
 	lastRound evidence.Time
-	// retryDelay is 0, or the least prediction for the next fresh links, since a stamp has just ended too early.
-	retryDelay time.Duration
+	// retry has a delay of 0, or the least prediction for the next fresh links, since a stamp has just ended too early.
+	retry arrivalSample
+}
+
+// arrivalSample is the time from the departure of a block of size to its arrival.
+type arrivalSample struct {
+	size  int64
+	delay time.Duration
 }
 
 type blockArrivals struct {
@@ -43,10 +48,6 @@ type blockArrivals struct {
 	sentAt evidence.Time
 	// latests is indexed by voter. It has the latest bound of the arrival, or 0.
 	latests []evidence.Time
-}
-
-func getSizeClass(size int64) int {
-	return min(bits.Len64(uint64(size/firstClassSize)), sizeClassCount-1)
 }
 
 // computeDelay omits the f latest arrivals. With all honest votes, the result covers f+1 of them, whatever the others state.
@@ -59,37 +60,32 @@ func (b *blockArrivals) computeDelay(roster *evidence.Roster) (delay time.Durati
 	return time.Duration(max(0, latests[len(latests)-1-roster.GetFaultBound()]-b.sentAt)), true
 }
 
-// computeSizeFactor returns the ratio of the delay of a block of size to that of the smallest in its class, as which delays has
-// it. On slow links the sizes of one class differ by far more time than the window.
-func (p *arrivalPredictor) computeSizeFactor(size int64) float64 {
-	// baseSize stands for the part of a delay that does not depend on the size.
-	const baseSize = 8 << 10
-	if !p.hasSlowLinks {
-		return 1
-	}
-	leastSize := int64(firstClassSize) << getSizeClass(size) / 2
-	return float64(baseSize+size) / float64(baseSize+leastSize)
+// computeNominalDelay returns the delay of a block of size on idle hosts. Busy ones multiply all of it.
+func (p *arrivalPredictor) computeNominalDelay(size int64) time.Duration {
+	byteTime := max(fastByteTime, slowCopyCount*p.member.GetByteTime())
+	return fixedDelay + p.member.Distance + time.Duration(overheadSize+size)*byteTime
 }
 
-// predictDelay allows for all recent blocks of a similar size but the slowest. It discounts a stall, unless the last two were slow.
+// scaleSample returns the delay that sample implies for a block of size.
+func (p *arrivalPredictor) scaleSample(sample arrivalSample, size int64) time.Duration {
+	return time.Duration(float64(sample.delay) * float64(p.computeNominalDelay(size)) / float64(p.computeNominalDelay(sample.size)))
+}
+
+// predictDelay allows for all recent blocks but the slowest. It discounts a stall, unless the last two were slow.
+// A miss wastes the work on a whole block, and a wait costs none, so the margin grows on a busy host.
 func (p *arrivalPredictor) predictDelay(size int64) time.Duration {
-	member, window, ownClass := p.member, p.member.Roster.Limits.StampWindow, getSizeClass(size)
-	byteTime := max(fastByteTime, slowCopyCount*member.GetLinks().GetMeasuredByteTime())
-	for sizeClass := ownClass; sizeClass >= 0; sizeClass-- {
-		samples := p.delays[sizeClass]
-		if len(samples) < 2 {
-			continue
-		}
-		sorted := slices.Sorted(slices.Values(samples))
-		delay := min(sorted[len(sorted)-2], 2*sorted[(len(sorted)-1)/2]+window)
-		if delay = max(delay, slices.Min(samples[len(samples)-2:])); sizeClass < ownClass {
-			delay += time.Duration(size-firstClassSize<<sizeClass/2) * byteTime
-		} else {
-			delay = time.Duration(float64(delay) * p.computeSizeFactor(size))
-		}
-		return delay + window/4
+	member, window := p.member, p.member.Roster.Limits.StampWindow
+	margin := max(window/4, member.Load.ProcessorDelay)
+	if len(p.samples) < 2 {
+		return p.computeNominalDelay(size) + member.Now.RoundTrip - member.Distance + member.Now.Time.GetWidth() + margin
 	}
-	return member.Now.RoundTrip + member.Now.Time.GetWidth() + time.Duration(size)*byteTime + window/4
+	delays := make([]time.Duration, len(p.samples))
+	for index, sample := range p.samples {
+		delays[index] = p.scaleSample(sample, size)
+	}
+	lastDelay := slices.Min(delays[len(delays)-2:])
+	slices.Sort(delays)
+	return max(min(delays[len(delays)-2], 2*delays[(len(delays)-1)/2]+window), lastDelay) + margin
 }
 
 // getEarliestRound returns the round of a block that leaves now without fresh links.
@@ -101,11 +97,11 @@ func (p *arrivalPredictor) getEarliestRound() evidence.Time {
 func (p *arrivalPredictor) chooseRound(size int64) evidence.Time {
 	member := p.member
 	if hasSlowLinks := member.SpreadTime > 0; hasSlowLinks != p.hasSlowLinks {
-		p.hasSlowLinks, p.delays, p.recent = hasSlowLinks, [sizeClassCount][]time.Duration{}, nil
+		p.hasSlowLinks, p.samples, p.recent = hasSlowLinks, nil, nil
 	}
 	p.recordSamples()
-	delay := max(p.predictDelay(size), p.retryDelay) - member.Roster.Limits.StampWindow
-	p.retryDelay = 0
+	delay := max(p.predictDelay(size), p.scaleSample(p.retry, size)) - member.Roster.Limits.StampWindow
+	p.retry.delay = 0
 	return max(p.getEarliestRound(), member.Now.Time.Earliest.Add(min(delay, member.Roster.ComputeVotingTime())))
 }
 
@@ -127,9 +123,8 @@ func (p *arrivalPredictor) recordSamples() {
 
 func (p *arrivalPredictor) tryRecordSample(arrivals *blockArrivals) bool {
 	delay, isKnown := arrivals.computeDelay(p.member.Roster)
-	if delays := &p.delays[getSizeClass(arrivals.size)]; isKnown {
-		delay = time.Duration(float64(delay) / p.computeSizeFactor(arrivals.size))
-		*delays = append(slices.Delete(*delays, 0, max(0, len(*delays)+1-arrivalSampleCount)), delay)
+	if isKnown {
+		p.samples = append(slices.Delete(p.samples, 0, max(0, len(p.samples)+1-arrivalSampleCount)), arrivalSample{arrivals.size, delay})
 	}
 	return isKnown
 }
@@ -152,7 +147,8 @@ func (p *arrivalPredictor) recordMiss(missed *tally) {
 	}
 	observed, _ := arrivals.computeDelay(p.member.Roster)
 	predicted := max(missed.predictedDelay, p.member.Roster.Limits.StampWindow/4)
-	if p.retryDelay = max(observed+observed/4, 2*predicted); p.member.GetLinks().ByteTime == 0 {
-		p.retryDelay = min(p.retryDelay, maxGrowthFactor*predicted)
+	p.retry = arrivalSample{estimateBlockSize(missed.block), max(observed+observed/4, 2*predicted)}
+	if p.member.GetLinks().ByteTime == 0 {
+		p.retry.delay = min(p.retry.delay, maxGrowthFactor*(predicted+p.member.Load.ProcessorDelay))
 	}
 }

@@ -38,18 +38,9 @@ type pacer struct {
 
 // startTerm sizes the first block by the predecessor's.
 func (p *pacer) startTerm() {
-	p.byteLimit = min(max(initialBlockBytes, p.observedBytes, p.computeMinLimit()), maxBlockBytes)
+	p.byteLimit = min(max(initialBlockBytes, 2*p.observedBytes), maxBlockBytes)
 	p.quorumTime = p.member.CycleTime
 	p.waitForSubmissions()
-}
-
-// computeMinLimit leaves a large group room for one entry of each sender, unless its links are slow. Its
-// votes and certificate take most of a smaller block's time, so shrinking further would only need more blocks.
-func (p *pacer) computeMinLimit() int64 {
-	if roster := p.member.Roster; roster.IsLargeGroup() && p.member.SpreadTime == 0 {
-		return min(int64(roster.GetMemberCount())*entrySize, maxBlockBytes)
-	}
-	return minBlockBytes
 }
 
 func (p *pacer) waitForSubmissions() {
@@ -61,32 +52,30 @@ func (p *pacer) recordBlock() {
 	p.blockRate.Charge(p.lastBlockAt, p.member.Timing.MinCycleTime)
 }
 
-// getCongestionDelay returns the time to a quorum of votes above which a relay counts as congested.
+// getCongestionDelay returns the time to a quorum of votes, without their syncs, above which a relay counts as congested.
 func (p *pacer) getCongestionDelay() time.Duration {
 	return 2*p.member.Distance + p.member.Timing.AnswerWindow/16 + 2*p.member.Timing.SizeDelay
 }
 
-// getTargetTime returns the time to a quorum of votes for which blocks are sized.
-func (p *pacer) getTargetTime() time.Duration { return p.member.Timing.AnswerWindow / 8 }
-
-// recordQuorumTime notes that a block of size has got its q-th vote after elapsed, or has expired without it.
-// It sizes blocks so that they gather votes well within their lifetime, whatever the bandwidth.
-func (p *pacer) recordQuorumTime(elapsed time.Duration, size int64) {
-	p.quorumTime = local.Smooth(p.quorumTime, min(elapsed, 4*max(p.quorumTime, p.member.Timing.TickInterval)))
-	if elapsed > p.getCongestionDelay() {
-		p.congestedUntil = p.member.Now.Counter + p.member.Timing.AnswerWindow
+// recordQuorumTime notes that a block of size has got its q-th vote after elapsed, or has expired without it. At most transferTime of that
+// was spent on the way to the voters. Only that part shrinks with the block, less the waits for processors, so only it limits the size.
+func (p *pacer) recordQuorumTime(elapsed, transferTime time.Duration, size int64) {
+	member := p.member
+	p.quorumTime = local.Smooth(p.quorumTime, min(elapsed, 4*max(p.quorumTime, member.Timing.TickInterval)))
+	if transferTime = min(elapsed, transferTime); max(transferTime, elapsed-2*member.Load.SyncTime) > p.getCongestionDelay() {
+		p.congestedUntil = member.Now.Counter + member.Timing.AnswerWindow
 	}
-	targetTime := p.getTargetTime()
-	if p.member.SpreadTime > 0 {
+	targetTime := member.Timing.AnswerWindow / 8
+	if member.SpreadTime > 0 {
 		// The shards of small blocks in quick succession would fill every uplink, and leave nothing to the time rounds.
-		p.pausedUntil = p.member.Now.Counter + min(elapsed, targetTime-elapsed)
+		p.pausedUntil = member.Now.Counter + min(elapsed, targetTime-elapsed)
 	}
-	switch {
-	case elapsed > targetTime:
+	switch linkTime := transferTime - 4*member.Load.ProcessorDelay; {
+	case linkTime > targetTime:
 		// A slow block far below the limit may be due to one stall, so it has a bounded effect.
-		p.byteLimit = max(min(p.byteLimit, size)*int64(targetTime)/int64(elapsed)*3/4, p.byteLimit/8, p.computeMinLimit())
-	case size >= p.byteLimit && elapsed < targetTime/2:
-		p.byteLimit = min(p.byteLimit*2, maxBlockBytes)
+		p.byteLimit = max(min(p.byteLimit, size)*int64(targetTime)/int64(linkTime)*3/4, p.byteLimit/8, minBlockBytes)
+	case size >= p.byteLimit/2 && linkTime < targetTime/2:
+		p.byteLimit = max(p.byteLimit, min(2*size, 2*p.byteLimit, maxBlockBytes))
 	}
 }
 
@@ -111,8 +100,10 @@ func (p *pacer) computeBlockTime(inFlight []*tally, queuedBytes int64, isGroupRe
 		// The last block gets its votes or expires first, and sizes the next.
 		return local.Never
 	}
-	if isGroupRelay && !isCongested && now-inFlight[0].sentAt < p.getCongestionDelay() {
-		if len(inFlight) < maxFullBlockCount && queuedBytes >= max(p.byteLimit, maxBlockBytes/2) {
+	if diskTime := 2 * member.Load.SyncTime; isGroupRelay && !isCongested && now-inFlight[0].sentAt < p.getCongestionDelay()+diskTime {
+		// One sync serves all blocks that have arrived, so a slow disk admits more of them.
+		maxCount := min(maxFullBlockCount+int(diskTime/p.getCongestionDelay()), maxDistantBlockCount)
+		if len(inFlight) < maxCount && queuedBytes >= max(p.byteLimit, maxBlockBytes/2) {
 			return earliest
 		}
 		if len(inFlight) < maxDistantBlockCount && member.IsDistant() {

@@ -193,7 +193,7 @@ func (r *Relay) HandleVote(message *wire.Vote) {
 func (r *Relay) countDueVotes(voted *tally) {
 	hadQuorum := voted.quorumAt != 0
 	if voted.countDueVotes(); !hadQuorum && voted.quorumAt != 0 {
-		r.pacer.recordQuorumTime(voted.computeBusyTime(), estimateBlockSize(voted.block))
+		r.pacer.recordQuorumTime(voted.computeBusyTime(), voted.estimateTransferTime(), estimateBlockSize(voted.block))
 	}
 }
 
@@ -362,7 +362,7 @@ func (r *Relay) runTallies() {
 			r.deadline = min(r.deadline, open.closeAt)
 			return false
 		case open.quorumAt == 0:
-			r.pacer.recordQuorumTime(now-open.sentAt, estimateBlockSize(open.block))
+			r.pacer.recordQuorumTime(now-open.sentAt, local.Never, estimateBlockSize(open.block))
 			if lost := open.block.Previous; lost != nil {
 				// The voters that lack it would reject its confirmations.
 				r.member.Send(local.AllPeers, &wire.Certificate{Certificate: lost})

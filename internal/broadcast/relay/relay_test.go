@@ -467,26 +467,32 @@ func TestBlocksOverlapOnlyOverADistance(t *testing.T) {
 	roletest.RequireSent[*wire.Block](r.Fixture, 1)
 }
 
-func TestBlockSizeFollowsTheTimeToAQuorum(t *testing.T) {
+func TestBlockSizeFollowsTheTransferTime(t *testing.T) {
 	r := startRelay(t, 31)
 	for sender := 1; sender < len(r.roots); sender++ {
-		r.submit(r.buildBatches(sender, 16, 8<<10)...)
+		r.submit(r.buildBatches(sender, 32, 8<<10)...)
 	}
 	r.runFor(0)
-	runCycles := func(length time.Duration) (entryCount int) {
+	runCycles := func(transferTime, syncTime time.Duration) (entryCount int) {
 		for range 4 {
-			block := roletest.TakeSent[*wire.Block](r.Fixture)[0].Message
-			r.AdvanceTime(length)
-			r.Member.Now.HasTime = false
-			r.certify(block)
-			r.Member.Now.HasTime = true
+			block, arrival := roletest.TakeSent[*wire.Block](r.Fixture)[0].Message, r.GetTime().Add(transferTime)
+			r.AdvanceTime(transferTime + syncTime)
+			r.SetRetiring(true)
+			for member := range r.GetQuorumSize() {
+				r.voteAt(arrival, block, member)
+			}
+			r.runFor(r.Member.Timing.AnswerWindow / 4)
+			r.verifyCertificate()
+			r.SetRetiring(false)
 			r.runFor(0)
 			entryCount = len(block.Proposed)
 		}
 		return entryCount
 	}
-	roletest.RequireBetween(t, "entry count with slow votes", runCycles(r.Limits.BlockLifetime/2), 1, 2)
-	roletest.RequireBetween(t, "entry count with fast votes", runCycles(10*time.Millisecond), 3, 100)
+	slow := r.Limits.BlockLifetime / 2
+	roletest.RequireBetween(t, "entry count with slow links", runCycles(slow, 0), 1, 2)
+	roletest.RequireBetween(t, "entry count with fast links", runCycles(10*time.Millisecond, 0), 3, 100)
+	roletest.RequireBetween(t, "entry count with slow disks", runCycles(10*time.Millisecond, slow), 10, 100)
 }
 
 func TestQueueHasSpaceAgainAfterABlockButKeepsToTheSendersRate(t *testing.T) {

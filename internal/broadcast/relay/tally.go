@@ -150,6 +150,16 @@ func (t *tally) computeBusyTime() time.Duration {
 	return t.quorumAt - t.sentAt - idleTime
 }
 
+// estimateTransferTime returns twice the time in which half of the voters have received the block. The faulty ones are fewer.
+func (t *tally) estimateTransferTime() time.Duration {
+	sentAt, arrivals := t.stampEnd.Add(-t.predictedDelay), make([]evidence.Time, len(t.votes))
+	for index, vote := range t.votes {
+		arrivals[index] = max(vote.Interval.Latest, sentAt)
+	}
+	slices.Sort(arrivals)
+	return 2 * time.Duration(arrivals[len(arrivals)/2]-sentAt)
+}
+
 // getQuorumTime returns the time that the first q votes took, or a lower bound of what further ones take.
 func (t *tally) getQuorumTime() time.Duration {
 	return max(t.quorumAt-t.sentAt, t.member.Timing.TickInterval/4)

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/hillcrest-clearing/quorate/evidence"
+	"github.com/hillcrest-clearing/quorate/internal/broadcast/local"
 	"github.com/hillcrest-clearing/quorate/internal/broadcast/roletest"
 	"github.com/hillcrest-clearing/quorate/internal/wire"
 )
@@ -37,12 +38,14 @@ func TestRepeatedLargeBatchDelaysNoSmallOne(t *testing.T) {
 	roletest.RequireEqual(t, "presence of the small batch", slices.Contains(listEntries(r.takeBlock()), evidence.Entry(small)), true)
 }
 
-func TestPredictionOnSlowLinksFollowsTheSizeWithinAClass(t *testing.T) {
+func TestPredictionOnSlowLinksFollowsTheSize(t *testing.T) {
 	const byteTime, smallSize, largeSize = 3 * time.Microsecond, 33 << 10, 63 << 10
 	f := roletest.New(t, 4)
-	predictor, latest := arrivalPredictor{member: f.Member, hasSlowLinks: true}, evidence.Time(smallSize*byteTime)
+	f.Member.SpreadTime = byteTime / slowCopyCount * local.SpreadCopyCount * wire.ProbePaddingSize
+	predictor, latest := arrivalPredictor{member: f.Member, hasSlowLinks: true}, evidence.Time((overheadSize+smallSize)*byteTime)
 	for range 2 {
 		predictor.tryRecordSample(&blockArrivals{size: smallSize, latests: []evidence.Time{latest, latest, latest, latest}})
 	}
-	roletest.RequireBetween(t, "predicted delay", predictor.predictDelay(largeSize), largeSize*byteTime*9/10, largeSize*byteTime*11/10)
+	const expected = (overheadSize + largeSize) * byteTime
+	roletest.RequireBetween(t, "predicted delay", predictor.predictDelay(largeSize), expected*9/10, expected*11/10)
 }

@@ -19,6 +19,8 @@ const (
 	maxTargetSize = 64 << 10
 	// A sender signs no small batch while maxWaitingBatchCount wait for an echo certificate. It would reach no earlier block.
 	maxWaitingBatchCount = 4
+	// allowedCycleCount is about twice the number of cycles from a proposal to its delivery.
+	allowedCycleCount = 10
 	// maxGrowthTime is below the time after which a node refuses the bulletins that wait for a batch.
 	maxGrowthTime = time.Second
 )
@@ -79,14 +81,14 @@ func (w *window) computeLimits(incarnation uint64, proposals []*proposal) Window
 		limits.MinSize = chain.BulkBatchSize
 	}
 	// A batch takes at most half of the window, so its phases can overlap, and waits while the free part is not worth its overhead.
-	flightBytes := sumFlightBytes(proposals)
-	if len(proposals) == chain.MaxBatchCount || now < w.member.ProbingUntil || w.bytes-flightBytes < min(w.bytes/2, chain.BulkBatchSize) {
+	flightBytes, limit := sumFlightBytes(proposals), w.getLimit()
+	if len(proposals) == chain.MaxBatchCount || now < w.member.ProbingUntil || limit-flightBytes < min(limit/2, chain.BulkBatchSize) {
 		return limits
 	}
 	freeBytes := roster.Limits.WindowBytes - flightBytes + int64(len(proposals))*proposalOverhead
 	rateBytes := int64(w.byteRate.GetAvailable(now, chain.ComputeByteBurst(roster)).Seconds() * float64(roster.Limits.SenderBytesPerSecond))
 	limits.MaxSize = int(max(0, min(freeBytes, rateBytes, evidence.MaxPayloadSize)))
-	limits.TargetSize = min(limits.MaxSize, int(min(w.bytes-flightBytes, w.bytes/2, maxTargetSize)))
+	limits.TargetSize = min(limits.MaxSize, int(min(limit-flightBytes, limit/2, maxTargetSize)))
 	return limits
 }
 
@@ -106,11 +108,21 @@ func (w *window) recordBatch(size int64) {
 }
 
 // getTargetDelay returns the time from a proposal to its delivery above which the group is congested. Busy
-// processors lengthen every cycle, and a smaller window would then only lower the throughput.
+// hosts lengthen every cycle, and a smaller window would then only lower the throughput.
 func (w *window) getTargetDelay() time.Duration {
-	const allowedCycleCount, maxFactor = 10, 3
+	const maxFactor = 3
 	base := w.member.Timing.AnswerWindow/4 + 9*w.member.Distance
-	return min(max(base, allowedCycleCount*w.member.CycleTime), maxFactor*base)
+	return max(min(max(base, allowedCycleCount*w.member.CycleTime), maxFactor*base), base+w.getHostDelay())
+}
+
+// getHostDelay returns the part of the target delay that is due to busy hosts.
+func (w *window) getHostDelay() time.Duration {
+	return 2 * allowedCycleCount * w.member.Load.GetHostDelay()
+}
+
+// getLimit returns the window, stretched so that busy hosts do not lower its rate.
+func (w *window) getLimit() int64 {
+	return int64(float64(w.bytes) * max(1, float64(w.getHostDelay())/float64(w.member.Timing.AnswerWindow/4)))
 }
 
 // tick halves the window while the oldest proposal is late. It keeps the window at or above an equal share of what the group

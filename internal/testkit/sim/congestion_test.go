@@ -32,22 +32,22 @@ func startSimulationWithLifetime(memberCount int, blockLifetime time.Duration) *
 	return s
 }
 
-// startSenderWithSlowSyncs returns a sender that has adapted to maxSyncTime, and its target size before that.
-func startSenderWithSlowSyncs(maxSyncTime time.Duration) (sender *host, initialSize int) {
+// startSlowedSender returns a sender that has adapted to slowDown, and its target size before that.
+func startSlowedSender(slowDown func(s *simulation)) (sender *host, initialSize int) {
 	s := startHealthySimulation(4)
 	sender = s.hosts[0]
 	initialSize = publishWindow(sender, 100*time.Millisecond)
-	s.maxSyncTime = maxSyncTime
+	slowDown(s)
 	publishWindow(sender, 3*time.Second)
 	return sender, initialSize
 }
 
 func TestSenderWindowFollowsDeliveryDelay(t *testing.T) {
-	sender, initialSize := startSenderWithSlowSyncs(150 * time.Millisecond)
+	sender, initialSize := startSlowedSender(func(s *simulation) { s.maxDelay = 100 * time.Millisecond })
 	if size := publishWindow(sender, time.Second); size == 0 || size > initialSize/16 {
 		t.Errorf("target size is %d with slow deliveries, expected 1 to %d", size, initialSize/16)
 	}
-	sender.maxSyncTime = time.Millisecond
+	sender.maxDelay = time.Millisecond
 	if size := publishWindow(sender, time.Second); size < initialSize/2 {
 		t.Errorf("target size is %d after the recovery, expected at least %d", size, initialSize/2)
 	}
@@ -55,7 +55,7 @@ func TestSenderWindowFollowsDeliveryDelay(t *testing.T) {
 
 // Each delivery exceeds the target delay, although no entry waits for space in a block.
 func TestLongBlockCyclesDoNotShrinkTheWindow(t *testing.T) {
-	sender, initialSize := startSenderWithSlowSyncs(60 * time.Millisecond)
+	sender, initialSize := startSlowedSender(func(s *simulation) { s.maxSyncTime = 150 * time.Millisecond })
 	if size := publishWindow(sender, time.Second); size < initialSize/2 {
 		t.Errorf("target size is %d with long block cycles, expected at least %d", size, initialSize/2)
 	}
