@@ -1,6 +1,7 @@
 package voter
 
 import (
+	"slices"
 	"time"
 
 	"github.com/hillcrest-clearing/quorate/evidence"
@@ -146,7 +147,8 @@ func (v *Voter) appendRivals(rivals []evidence.Delivery, block *wire.Block, send
 		// The locks of one message count together, or only the first sender of each block would get an answer.
 		isOwed = stream.contestedHeight > stream.delivered.Height && (len(rivals) > 0 || v.finisherRates.GetDebt(now, proposer) == 0)
 	}
-	if proposer == member.Self || !isOwed {
+	hasSender := slices.ContainsFunc(rivals, func(rival evidence.Delivery) bool { return rival.Ready.Sender == sender })
+	if proposer == member.Self || !isOwed || hasSender {
 		return rivals
 	}
 	index := findBlockingLock(stream, block)
