@@ -12,8 +12,8 @@ import (
 const (
 	// arrivalSampleCount is the number of recent blocks that predict the next.
 	arrivalSampleCount = 32
-	// On idle hosts with links of 1 Gbit/s, a block arrives after about fixedDelay, and fastByteTime for each byte.
-	fixedDelay, fastByteTime = 3 * time.Millisecond, 48 * time.Nanosecond
+	// On idle hosts with links of 1 Gbit/s, a block arrives after at least minFixedDelay, and fastByteTime for each byte.
+	minFixedDelay, fastByteTime = 3 * time.Millisecond, 48 * time.Nanosecond
 	// overheadSize stands for the certificate and the envelopes or shards of a block.
 	overheadSize = 24 << 10
 	// slowCopyCount is about the number of copies of a block, or of its shards, that a slow uplink sends until f+1 voters hold it.
@@ -62,8 +62,9 @@ func (b *blockArrivals) computeDelay(roster *evidence.Roster) (delay time.Durati
 
 // computeNominalDelay returns the delay of a block of size on idle hosts. Busy ones multiply all of it.
 func (p *arrivalPredictor) computeNominalDelay(size int64) time.Duration {
-	byteTime := max(fastByteTime, slowCopyCount*p.member.GetByteTime())
-	return fixedDelay + p.member.Distance + time.Duration(overheadSize+size)*byteTime
+	member := p.member
+	byteTime := max(fastByteTime, slowCopyCount*member.GetByteTime())
+	return max(minFixedDelay, member.Timing.MinCycleTime) + member.Distance + member.Now.Time.GetWidth() + time.Duration(overheadSize+size)*byteTime
 }
 
 // scaleSample returns the delay that sample implies for a block of size.
@@ -77,7 +78,7 @@ func (p *arrivalPredictor) predictDelay(size int64) time.Duration {
 	member, window := p.member, p.member.Roster.Limits.StampWindow
 	margin := max(window/4, member.Load.ProcessorDelay)
 	if len(p.samples) < 2 {
-		return p.computeNominalDelay(size) + member.Now.RoundTrip - member.Distance + member.Now.Time.GetWidth() + margin
+		return p.computeNominalDelay(size) + member.Now.RoundTrip - member.Distance + margin
 	}
 	delays := make([]time.Duration, len(p.samples))
 	for index, sample := range p.samples {

@@ -12,6 +12,8 @@ const (
 	maxDistantBlockCount, maxFullBlockCount = 5, 2
 	// The limit on a block's size varies between these values. A new relay starts at initialBlockBytes or more.
 	minBlockBytes, initialBlockBytes, maxBlockBytes = 8 << 10, 64 << 10, 512 << 10
+	// A cycle grows with the group, so maxBlockBytes applies once for each membersPerStep members, up to maxStepCount times.
+	membersPerStep, maxStepCount = 64, 4
 	// sideRelayTime is how long a member that is not the group's relay counts as relaying after a block.
 	sideRelayTime = 2 * time.Second
 )
@@ -38,9 +40,13 @@ type pacer struct {
 
 // startTerm sizes the first block by the predecessor's.
 func (p *pacer) startTerm() {
-	p.byteLimit = min(max(initialBlockBytes, 2*p.observedBytes), maxBlockBytes)
+	p.byteLimit = min(max(initialBlockBytes, 2*p.observedBytes), p.getMaxLimit())
 	p.quorumTime = p.member.CycleTime
 	p.waitForSubmissions()
+}
+
+func (p *pacer) getMaxLimit() int64 {
+	return maxBlockBytes * int64(min(max(1, p.member.Roster.GetMemberCount()/membersPerStep), maxStepCount))
 }
 
 func (p *pacer) waitForSubmissions() {
@@ -75,7 +81,7 @@ func (p *pacer) recordQuorumTime(elapsed, transferTime time.Duration, size int64
 		// A slow block far below the limit may be due to one stall, so it has a bounded effect.
 		p.byteLimit = max(min(p.byteLimit, size)*int64(targetTime)/int64(linkTime)*3/4, p.byteLimit/8, minBlockBytes)
 	case size >= p.byteLimit/2 && linkTime < targetTime/2:
-		p.byteLimit = max(p.byteLimit, min(2*size, 2*p.byteLimit, maxBlockBytes))
+		p.byteLimit = max(p.byteLimit, min(2*size, 2*p.byteLimit, p.getMaxLimit()))
 	}
 }
 

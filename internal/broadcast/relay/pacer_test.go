@@ -7,7 +7,7 @@ import (
 )
 
 func TestBusyProcessorsShrinkNoBlock(t *testing.T) {
-	for _, memberCount := range []int{61, 1000} {
+	for memberCount, expected := range map[int]int64{61: 512 << 10, 1000: 2 << 20} {
 		p := pacer{member: roletest.New(t, memberCount).Member}
 		p.startTerm()
 		elapsed := p.member.Timing.AnswerWindow / 2
@@ -15,6 +15,6 @@ func TestBusyProcessorsShrinkNoBlock(t *testing.T) {
 		for range 10 {
 			p.recordQuorumTime(elapsed, elapsed, p.byteLimit)
 		}
-		roletest.RequireEqual(t, "byteLimit", p.byteLimit, maxBlockBytes)
+		roletest.RequireEqual(t, "byteLimit", p.byteLimit, expected)
 	}
 }
