@@ -48,6 +48,17 @@ func (h *BlockHeader) hasDistinctEntries() bool {
 	return len(slices.Compact(sorted)) == len(h.Entries)
 }
 
+// findEntry returns the index of digest in Entries, or -1. A node calls it for each link of a block,
+// so it compares the first 8 bytes first, which is several times faster than slices.Index.
+func (h *BlockHeader) findEntry(digest Digest) int {
+	for index := range h.Entries {
+		if entry := &h.Entries[index]; [8]byte(entry[:]) == [8]byte(digest[:]) && *entry == digest {
+			return index
+		}
+	}
+	return -1
+}
+
 // ComputeBlockDigest returns SHA-256(prefix | header fields), the value that voters sign.
 func (r *Roster) ComputeBlockDigest(header *BlockHeader) Digest {
 	return sha256.Sum256(header.appendFields(r.AppendPrefix(make([]byte, 0, 64+32*len(header.Entries)), TagBlock)))
@@ -233,6 +244,6 @@ func (r *Roster) CertifiesIndex(certificate *Certificate, entryIndex int) bool {
 
 // Certifies reports whether a quorum of certificate's votes accept the entry with entryDigest.
 func (r *Roster) Certifies(certificate *Certificate, entryDigest Digest) bool {
-	entryIndex := slices.Index(certificate.Entries, entryDigest)
+	entryIndex := certificate.findEntry(entryDigest)
 	return entryIndex >= 0 && r.CertifiesIndex(certificate, entryIndex)
 }

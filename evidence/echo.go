@@ -2,7 +2,6 @@ package evidence
 
 import (
 	"crypto/sha256"
-	"slices"
 	"time"
 
 	"github.com/hillcrest-clearing/quorate/internal/codec"
@@ -33,7 +32,7 @@ func (r *Roster) IsEchoed(delivery Delivery) bool {
 	if delivery.Certificate == nil || !r.IsTwoPhase() {
 		return false
 	}
-	entryIndex := slices.Index(delivery.Certificate.Entries, delivery.Ready.Digest)
+	entryIndex := delivery.Certificate.findEntry(delivery.Ready.Digest)
 	return entryIndex >= 0 && r.EchoesIndex(delivery.Certificate, entryIndex, delivery.Link)
 }
 

@@ -1,7 +1,5 @@
 package evidence
 
-import "slices"
-
 // ComputeRelease returns the release that delivery's confirmation certificate proves, or nil if it has none. From its Latest, the
 // release time, the group delivers the link without its sender. Its Earliest bounds nothing.
 //
@@ -13,7 +11,7 @@ func (r *Roster) ComputeRelease(delivery Delivery) *Interval {
 		return nil
 	}
 	certificate := delivery.Certificate
-	entryIndex := slices.Index(certificate.Entries, r.ComputeConfirmationDigest(delivery.Ready.Digest))
+	entryIndex := certificate.findEntry(r.ComputeConfirmationDigest(delivery.Ready.Digest))
 	if entryIndex < 0 {
 		return nil
 	}

@@ -19,7 +19,7 @@ func (s Stamp) ComputeInterval(accepted Time) Interval {
 // ComputeStamp returns the stamp that certificate gives the entry with entryDigest,
 // or an error if it does not certify that entry.
 func (r *Roster) ComputeStamp(certificate *Certificate, entryDigest Digest) (Stamp, error) {
-	if entryIndex := slices.Index(certificate.Entries, entryDigest); entryIndex >= 0 {
+	if entryIndex := certificate.findEntry(entryDigest); entryIndex >= 0 {
 		if stamp, isCertified := r.computeIndexStamp(certificate, entryIndex); isCertified {
 			return stamp, nil
 		}
