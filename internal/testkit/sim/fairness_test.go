@@ -13,7 +13,7 @@ func TestBulkSendersTakeTurnsInBlocks(t *testing.T) {
 	const memberCount, senderCount, batchCount = 4, 3, 3
 	s := startHealthySimulation(memberCount)
 	relay := s.hosts[s.hosts[0].process.engine.GetRelays().Current]
-	var senders []int
+	counts, totalCount := make([]int, memberCount), 0
 	isSeen := map[evidence.Digest]bool{}
 	s.observeTraffic = func(_ *host, message wire.Message) {
 		block, isBlock := message.(*wire.Block)
@@ -22,8 +22,13 @@ func TestBulkSendersTakeTurnsInBlocks(t *testing.T) {
 		}
 		for _, link := range block.Proposed {
 			if batch := link.GetBatch(); batch != nil && !isSeen[batch.Digest] {
-				isSeen[batch.Digest], senders = true, append(senders, batch.Sender)
+				isSeen[batch.Digest], totalCount = true, totalCount+1
+				counts[batch.Sender]++
 			}
+		}
+		// Within a block the links are grouped by sender, so only its end shows the turns.
+		if senderCounts := slices.Delete(slices.Clone(counts), relay.member, relay.member+1); slices.Max(senderCounts)-slices.Min(senderCounts) > 1 {
+			t.Errorf("after a block the senders have %v batches, expected a difference of at most 1", senderCounts)
 		}
 	}
 	relay.pause(10 * time.Millisecond)
@@ -33,12 +38,7 @@ func TestBulkSendersTakeTurnsInBlocks(t *testing.T) {
 		}
 	}
 	s.runFor(time.Second)
-	if len(senders) != senderCount*batchCount {
-		t.Fatalf("blocks have %d batches, expected %d", len(senders), senderCount*batchCount)
-	}
-	for round := range slices.Chunk(senders, senderCount) {
-		if len(slices.Compact(slices.Sorted(slices.Values(round)))) != senderCount {
-			t.Fatalf("the batches have the senders %v, expected each once in every %d", senders, senderCount)
-		}
+	if totalCount != senderCount*batchCount {
+		t.Fatalf("blocks have %d batches, expected %d", totalCount, senderCount*batchCount)
 	}
 }
