@@ -135,8 +135,6 @@ func (b *testBackend) WaitUntilComplete(ctx context.Context) (evidence.Time, err
 	return b.GetCompleteThrough(ctx)
 }
 
-func (*testBackend) WaitForPoll(context.Context) bool { return false }
-
 func (b *testBackend) GetPeers() (peers []transport.PeerStatus) {
 	b.updateState(func() { peers = append(peers, b.peers...) })
 	return peers

@@ -22,7 +22,8 @@ type livenessChecks struct {
 	next *livenessCheck
 }
 
-// joinLivenessCheck returns a check that starts after the call, within one progress interval.
+// joinLivenessCheck returns a check that starts after the call, within one progress interval. A large
+// group has a longer one, 40% of the maximal lag, since its checks ask more peers.
 func (s *Server) joinLivenessCheck() *livenessCheck {
 	checks := &s.lines.livenessChecks
 	checks.mutex.Lock()
@@ -30,28 +31,15 @@ func (s *Server) joinLivenessCheck() *livenessCheck {
 	if checks.next == nil {
 		check := &livenessCheck{done: make(chan struct{})}
 		checks.next = check
-		time.AfterFunc(progressInterval, func() {
+		time.AfterFunc(max(progressInterval, broadcast.ComputeMaxLag(s.getSource().GetRoster())*2/5), func() {
 			checks.mutex.Lock()
 			checks.next = nil
 			checks.mutex.Unlock()
-			check.isLive = s.runLivenessCheck()
+			check.isLive = s.confirmLiveness(context.Background())
 			close(check.done)
 		})
 	}
 	return checks.next
-}
-
-// runLivenessCheck lets the next lag poll of a large group replace the queries to 2f+1 peers. It ends before the idle timeout of clients.
-func (s *Server) runLivenessCheck() bool {
-	pollTimeout := broadcast.ComputeMaxLag(s.getSource().GetRoster()) * 2 / 5
-	ctx, cancel := context.WithTimeout(context.Background(), 2*pollTimeout)
-	defer cancel()
-	pollContext, cancelPoll := context.WithTimeout(ctx, pollTimeout)
-	defer cancelPoll()
-	if s.follower == nil && s.getSource().GetHealth().Live && s.getBackend().WaitForPoll(pollContext) {
-		return s.getSource().GetHealth().Live
-	}
-	return s.confirmLiveness(ctx)
 }
 
 // limitConfirmation adds the time within which the peers of a live node answer.

@@ -53,7 +53,6 @@ type Backend interface {
 	FetchRecords(ctx context.Context, sequences map[int]uint64) map[int]evidence.Record
 	IsOverloaded(client *publish.Client) bool
 	GetStatus() node.Status
-	WaitForPoll(ctx context.Context) bool
 	ApplyRoster(ctx context.Context, file *evidence.RosterFile) error
 	CollectUpgradeReports(ctx context.Context) reconfig.UpgradeReports
 	ApplyUpgrade(ctx context.Context, protocol uint64) error

@@ -27,17 +27,6 @@ func (n *Node) WaitUntilComplete(ctx context.Context) (evidence.Time, error) {
 	return n.waitForCompleteness(ctx, now.Interval.Latest, err == nil)
 }
 
-// WaitForPoll reports whether a poll that follows the call confirms the node before ctx ends. It sends nothing, and trusts no clock.
-// It returns false at once in a small group, whose poll also counts announcements by their times.
-func (n *Node) WaitForPoll(ctx context.Context) bool {
-	const checksPerMaxLag = 50
-	maxLag := broadcast.ComputeMaxLag(n.roster)
-	required := n.counter.Read() + maxLag
-	return n.roster.IsLargeGroup() && wait.ForCondition(ctx, maxLag/checksPerMaxLag, func() bool {
-		return time.Duration(n.driver.currentUntil.Load()) > required
-	})
-}
-
 func (n *Node) waitForCompleteness(ctx context.Context, required evidence.Time, hasTime bool) (evidence.Time, error) {
 	const pollInterval = 5 * time.Millisecond
 	for {

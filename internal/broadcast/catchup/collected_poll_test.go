@@ -125,10 +125,11 @@ func TestFalseHeightsOfOneCollectorDoNotDelayTheNext(t *testing.T) {
 }
 
 func TestMemberAsksEveryPeerOnlyWhileTheCollectorsFail(t *testing.T) {
-	p := newCollectedPoll(t, evidence.MaxSmallGroupSize+1)
+	const memberCount = 301
+	p := newCollectedPoll(t, memberCount)
 	p.tickInterval = p.Member.Timing.TickInterval
 	requestCount, checkCount := 0, 0
-	p.RunTicks(3*ComputeMaxLag(p.Roster), func() {
+	p.RunTicks(time.Minute, func() {
 		p.Tick()
 		for _, request := range roletest.TakeSent[*wire.PollRequest](p.Fixture) {
 			requestCount++
@@ -137,10 +138,10 @@ func TestMemberAsksEveryPeerOnlyWhileTheCollectorsFail(t *testing.T) {
 		checkCount += p.runVerifications()
 	})
 	roletest.RequireSent[*wire.ProgressRequest](p.Fixture, 0)
-	roletest.RequireBetween(t, "request count", requestCount, 10, 11)
+	roletest.RequireBetween(t, "request count", requestCount, 20, 21)
 	roletest.RequireEqual(t, "check count", checkCount, requestCount*p.GetQuorumSize())
 	startedAt := p.Member.Now.Counter
-	_, currentTime := p.answerPolls(20*time.Second, p.GetQuorumSize()-1, 0)
+	_, currentTime := p.answerPolls(time.Minute, p.GetQuorumSize()-1, 0)
 	roletest.RequireEqual(t, "current time without collectors", currentTime, p.Member.Now.Counter-startedAt)
 }
 
