@@ -9,10 +9,10 @@ import (
 	"github.com/hillcrest-clearing/quorate/internal/codec"
 )
 
-// Each message starts: kind u8 | nonce u64 | count u32.
+// Each message starts: kind u8 | nonce u64.
 const (
-	KindQuery = 142 // spans: sender u16 | first height u64 | last height u64
-	KindReply = 143 // ready entries
+	KindQuery = 142 // confirmed since i64 | count u32 | spans: sender u16 | first height u64 | last height u64
+	KindReply = 143 // vouches u8 | count u32 | ready entries
 )
 
 // maxTraceLength bounds the entries of a reply, apart from the last one of each span.
@@ -30,12 +30,15 @@ type span struct {
 // Query asks a peer for the ready entries of some spans, each from its last height downward.
 type Query struct {
 	nonce uint64
+	// confirmedSince is 0, or at most the round of a confirmation certificate of each link that the query is about.
+	confirmedSince evidence.Time
 	// spans has at most two elements for each sender.
 	spans []span
 }
 
 func (q *Query) encodeQuery() []byte {
-	return codec.AppendList(codec.AppendUint64([]byte{KindQuery}, q.nonce), q.spans, func(buffer []byte, each span) []byte {
+	header := codec.AppendUint64(codec.AppendUint64([]byte{KindQuery}, q.nonce), uint64(q.confirmedSince))
+	return codec.AppendList(header, q.spans, func(buffer []byte, each span) []byte {
 		return codec.AppendUint64(codec.AppendUint64(evidence.AppendMember(buffer, each.sender), each.first), each.last)
 	})
 }
@@ -43,7 +46,7 @@ func (q *Query) encodeQuery() []byte {
 // ParseQuery reads a KindQuery about the epoch of roster.
 func ParseQuery(roster *evidence.Roster, data []byte) (*Query, error) {
 	reader := codec.NewReader(data[1:])
-	query := &Query{nonce: reader.ReadUint64()}
+	query := &Query{nonce: reader.ReadUint64(), confirmedSince: evidence.Time(reader.ReadUint64())}
 	query.spans = codec.ReadList(reader, "span", 2*roster.GetMemberCount(), func() span {
 		return span{sender: roster.ReadMember(reader), first: reader.ReadUint64(), last: reader.ReadUint64()}
 	})
@@ -52,7 +55,12 @@ func ParseQuery(roster *evidence.Roster, data []byte) (*Query, error) {
 
 // AppendReply appends the KindReply to q. A span ends at its first unreadable link.
 // The reads descend by stamp across the senders, since adjacent links share a segment of an archive file.
-func (q *Query) AppendReply(buffer []byte, readLink ReadFunc) []byte {
+//
+// unforkedSince is 0, or a time since which this member knows that the group was not rolled back. No link
+// that was confirmed after it is on a discarded branch, so the member vouches for such links without a read.
+func (q *Query) AppendReply(buffer []byte, unforkedSince evidence.Time, readLink ReadFunc) []byte {
+	vouches := 0 < unforkedSince && unforkedSince <= q.confirmedSince
+	buffer = codec.AppendBool(codec.AppendUint64(append(buffer, KindReply), q.nonce), vouches)
 	type cursor struct {
 		span
 		stamp evidence.Time
@@ -62,7 +70,7 @@ func (q *Query) AppendReply(buffer []byte, readLink ReadFunc) []byte {
 		cursors = append(cursors, &cursor{span: each, stamp: math.MaxInt64})
 	}
 	var entries []evidence.Entry
-	for len(cursors) > 0 && len(entries) < len(q.spans)+maxTraceLength {
+	for !vouches && len(cursors) > 0 && len(entries) < len(q.spans)+maxTraceLength {
 		next := slices.MaxFunc(cursors, func(a, b *cursor) int { return cmp.Compare(a.stamp, b.stamp) })
 		link := readLink(next.sender, next.last)
 		if link != nil {
@@ -72,19 +80,20 @@ func (q *Query) AppendReply(buffer []byte, readLink ReadFunc) []byte {
 			cursors = slices.DeleteFunc(cursors, func(other *cursor) bool { return other == next })
 		}
 	}
-	return codec.AppendList(codec.AppendUint64(append(buffer, KindReply), q.nonce), entries, evidence.AppendEntry)
+	return codec.AppendList(buffer, entries, evidence.AppendEntry)
 }
 
 // reply has entries with unverified signatures, since only their digests count.
 type reply struct {
 	peer    int
 	nonce   uint64
+	vouches bool
 	entries []*evidence.Ready
 }
 
 func parseReply(roster *evidence.Roster, peer int, data []byte) (reply, error) {
 	reader := codec.NewReader(data[1:])
-	parsed := reply{peer: peer, nonce: reader.ReadUint64()}
+	parsed := reply{peer: peer, nonce: reader.ReadUint64(), vouches: reader.ReadBool()}
 	parsed.entries = codec.ReadList(reader, "ready entry", 2*roster.GetMemberCount()+maxTraceLength, func() *evidence.Ready {
 		return evidence.ReadEntryOf[*evidence.Ready](roster, reader)
 	})

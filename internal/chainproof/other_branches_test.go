@@ -1,8 +1,10 @@
 package chainproof
 
 import (
+	"slices"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/hillcrest-clearing/quorate/evidence"
 )
@@ -42,4 +44,29 @@ func TestTimeoutAcceptsNoContradictedLink(t *testing.T) {
 			t.Errorf("%d links remain, expected 0", count)
 		}
 	})
+}
+
+// The discarded branch is confirmed in the round forkTime, and the genuine one a second later.
+func TestPeersVouchOnlyForLinksThatWereConfirmedWhileTheyStayedConnected(t *testing.T) {
+	const forkTime, second = evidence.Time(1e18), evidence.Time(time.Second)
+	group, genuine, discarded := testGroup, buildChain(nil, 30, 1), buildChain(nil, 30, 2)
+	unconfirmed := slices.Clone(discarded)
+	genuine[29].Certificate = group.Confirm(forkTime+second, genuine[29].Ready)
+	discarded[29].Certificate = group.Confirm(forkTime, discarded[29].Ready)
+	unconfirmed[29].Certificate = group.CertifyDigests(forkTime+second, discarded[29].Ready.Digest)
+	for name, test := range map[string]struct {
+		fetched       []evidence.Delivery
+		expectedCount int
+	}{"genuine": {genuine, 30}, "discarded": {discarded, 0}, "echoed after the fork": {unconfirmed, 0}} {
+		f := newFixture(t, genuine, slices.Repeat([][]evidence.Delivery{genuine}, 6)...)
+		// The f faulty peers vouch for every confirmed link.
+		f.heads, f.unforkedSince = nil, map[int]evidence.Time{0: 1, 1: 1}
+		for peer := 2; peer < 6; peer++ {
+			f.unforkedSince[peer] = forkTime + second/2
+		}
+		count := len(f.prover.RemoveOtherBranches(t.Context(), f.epoch, test.fetched, nil))
+		if count != test.expectedCount || count > 0 && f.entryCount > 0 {
+			t.Errorf("%s: %d links remain after %d reads, expected %d, and only without a read", name, count, f.entryCount, test.expectedCount)
+		}
+	}
 }

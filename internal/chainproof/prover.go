@@ -1,6 +1,6 @@
 // Package chainproof decides whether a link lies on the group's chain, where its certificates do not show that: retired keys
 // can sign another chain, and a discarded branch has certificates too. A link is proven by the predecessor digests from a
-// trusted link above it, which one peer can supply, or by f+1 current members that have stored it.
+// trusted link above it, which one peer can supply, or by f+1 current members that have stored it, or that vouch for it.
 package chainproof
 
 import (

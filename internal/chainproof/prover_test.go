@@ -10,7 +10,10 @@ import (
 	"github.com/hillcrest-clearing/quorate/internal/testkit/testroster"
 )
 
-var testRoster = testroster.NewGroup(7).Roster
+var (
+	testGroup  = testroster.NewGroup(7)
+	testRoster = testGroup.Roster
+)
 
 // buildChain returns prefix with length links in all. They have only ready entries, whose subject starts with branch.
 func buildChain(prefix []evidence.Delivery, length int, branch byte) []evidence.Delivery {
@@ -31,6 +34,8 @@ type fixture struct {
 	epoch      *Epoch
 	heads      []evidence.Position
 	entryCount int
+	// unforkedSince is keyed by peer.
+	unforkedSince map[int]evidence.Time
 }
 
 // newFixture trusts the head of genuine. Each peer replies from its element of stores, unless that is nil. The others are unreachable.
@@ -48,7 +53,7 @@ func newFixture(t *testing.T, genuine []evidence.Delivery, stores ...[]evidence.
 			t.Fatal(err)
 		}
 		query.spans = append(query.spans, query.spans[0]) // A repeated answer must count once.
-		message := query.AppendReply(nil, func(_ int, height uint64) *evidence.Link {
+		message := query.AppendReply(nil, f.unforkedSince[peer], func(_ int, height uint64) *evidence.Link {
 			if height > uint64(len(stores[peer])) {
 				return nil
 			}

@@ -24,6 +24,8 @@ type findings struct {
 	claimed map[int]evidence.Digest
 	// isUnopposed is non-nil with claimed. It has the unproven senders for which q-1 peers have replied without another digest.
 	isUnopposed map[int]bool
+	// confirmedSince is that of each Query. It is 0 without claimed.
+	confirmedSince evidence.Time
 	// isTracing is true if the first query of a search already asks for the entries above the targets.
 	isTracing bool
 }
@@ -155,7 +157,7 @@ func (s *search) countContradictions(sender int) int {
 }
 
 func (s *search) buildQuery(isTracing bool) []byte {
-	query := Query{nonce: s.nonce}
+	query := Query{nonce: s.nonce, confirmedSince: s.confirmedSince}
 	for sender, open := range s.targets {
 		query.spans = append(query.spans, span{sender: sender, first: open.height, last: open.height})
 		if isTracing && open.provenHeight > 0 {
@@ -167,6 +169,13 @@ func (s *search) buildQuery(isTracing bool) []byte {
 
 // addReply reports whether received has extended a trace.
 func (s *search) addReply(received reply) (hasAdvanced bool) {
+	if received.vouches && s.confirmedSince > 0 {
+		received.entries = nil
+		for sender, open := range s.targets {
+			ready := &evidence.Ready{Header: evidence.Header{Sender: sender, Digest: s.claimed[sender]}, Height: open.height}
+			received.entries = append(received.entries, ready)
+		}
+	}
 	for _, entry := range received.entries {
 		open, proven := s.targets[entry.Sender], s.traces[entry.Sender]
 		switch {

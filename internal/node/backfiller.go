@@ -60,8 +60,9 @@ type backfiller struct {
 	// hasRemovedLinks limits removeOtherBranches to one log line. hasDeferredSupply is indexed by peer.
 	hasRemovedLinks   atomic.Bool
 	hasDeferredSupply []atomic.Bool
-	// lastLiveCount is 0, or quorumLossCount plus 1 as of the last time that mayPrecedeFork found the node live.
-	quorumLossCount, lastLiveCount atomic.Uint64
+	// firstLive is nil until getUnforkedSince has found the node live.
+	firstLive       atomic.Pointer[liveInstant]
+	quorumLossCount atomic.Uint64
 	// longRuns downloads the replies that exceed one message.
 	longRuns *runFetcher
 	// emptyEpochCount is countEmptyEpochs before this Node has fetched anything.

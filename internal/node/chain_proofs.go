@@ -80,15 +80,29 @@ func (b *backfiller) judgeOlderHeads(
 	return isRefused
 }
 
-// mayPrecedeFork reports whether the node has not been live since it last gained a quorum. A rollback of a quorum
-// disconnects every node, so only then can a discarded branch extend its heads.
-func (b *backfiller) mayPrecedeFork() bool {
-	count := b.quorumLossCount.Load() + 1
-	if b.node.GetHealth().Live {
-		b.lastLiveCount.Store(count)
-	}
-	return b.lastLiveCount.Load() != count
+// liveInstant is a time by which the node was live, and its count of lost quorums then.
+type liveInstant struct {
+	time            evidence.Time
+	quorumLossCount uint64
 }
+
+// getUnforkedSince returns a time by which the node was live, and since which it has had a quorum, or 0.
+// A rollback of a quorum disconnects every node, so none has happened since.
+func (b *backfiller) getUnforkedSince() evidence.Time {
+	count := b.quorumLossCount.Load()
+	if first := b.firstLive.Load(); first != nil && first.quorumLossCount == count {
+		return first.time
+	}
+	now, hasTime := b.node.timekeeper.GetInterval()
+	if !hasTime || !b.node.GetHealth().Live {
+		return 0
+	}
+	b.firstLive.Store(&liveInstant{time: now.Latest, quorumLossCount: count})
+	return now.Latest
+}
+
+// mayPrecedeFork reports whether a discarded branch can extend the node's heads.
+func (b *backfiller) mayPrecedeFork() bool { return b.getUnforkedSince() == 0 }
 
 // mayBeOfDiscardedBranch reports whether the node mayPrecedeFork, and certificate may have expired. A fetch supplies its links.
 func (b *backfiller) mayBeOfDiscardedBranch(certificate *evidence.Certificate) bool {
@@ -163,8 +177,8 @@ func (b *backfiller) deferSupply(peer int, supply *wire.Supply, finish func()) b
 // proofRequest is a peer's query for ready entries of part.
 type proofRequest struct {
 	*chainproof.Query
-	part     *history.Part
-	isForked func(part *history.Part, sender int) bool
+	part       *history.Part
+	backfiller *backfiller
 	// receivedAt is a reading of the node's counter.
 	receivedAt time.Duration
 }
@@ -172,16 +186,20 @@ type proofRequest struct {
 func (b *backfiller) handleProofQuery(peer int, part *history.Part, data []byte) error {
 	query, err := chainproof.ParseQuery(part.File.Roster, data)
 	if err == nil {
-		request := proofRequest{Query: query, part: part, isForked: b.node.conflicts.isForked, receivedAt: b.node.counter.Read()}
+		request := proofRequest{Query: query, part: part, backfiller: b, receivedAt: b.node.counter.Read()}
 		b.proofSupplier.enqueueFetch(peer, request)
 	}
 	return err
 }
 
 func (r proofRequest) buildReply(ctx context.Context) ([]byte, error) {
-	reader := r.part.Store.NewLinkReader()
-	return r.AppendReply(encodeBackfillPrefix(r.part), func(sender int, height uint64) *evidence.Link {
-		if link, err := reader.ReadUncheckedLink(ctx, sender, height); err == nil && !r.isForked(r.part, sender) {
+	node, reader := r.backfiller.node, r.part.Store.NewLinkReader()
+	var unforkedSince evidence.Time
+	if !r.part.IsClosed() && node.GetHealth().Live {
+		unforkedSince = r.backfiller.getUnforkedSince()
+	}
+	return r.AppendReply(encodeBackfillPrefix(r.part), unforkedSince, func(sender int, height uint64) *evidence.Link {
+		if link, err := reader.ReadUncheckedLink(ctx, sender, height); err == nil && !node.conflicts.isForked(r.part, sender) {
 			return link.Link
 		}
 		return nil
