@@ -22,15 +22,15 @@ type Bundle struct {
 	Replies []Reply
 }
 
-// Reply is the vote of Member on the block in the envelope with Sequence, and its receipt.
+// Reply is the receipt of Member for the envelope with Sequence, and its vote if that has a block.
 type Reply struct {
 	Member   int
 	Sequence uint64
-	// HoldTime is the time from the block's arrival to the vote.
+	// HoldTime is the time from the envelope's arrival to the reply.
 	HoldTime time.Duration
-	// Source is the member that the block has come from.
+	// Source is the member that the envelope has come from.
 	Source int
-	// Vote is an encoded wire.Vote.
+	// Vote is empty, or an encoded wire.Vote.
 	Vote []byte
 	// Tag authenticates the other fields to the root, so that a collector cannot have Member blamed for an invalid vote.
 	Tag [16]byte
@@ -66,7 +66,7 @@ func DecodeBundle(roster *evidence.Roster, data []byte) (*Bundle, error) {
 	bundle.Replies = codec.ReadList(reader, "reply", roster.GetMemberCount(), func() Reply {
 		reply := Reply{Member: roster.ReadMember(reader), Sequence: reader.ReadUint64(), HoldTime: evidence.ReadCounter(reader)}
 		reply.Source, reply.Vote = roster.ReadMember(reader), reader.ReadBytes32()
-		if len(reply.Vote) == 0 || len(reply.Vote) > maxVoteSize || reply.Vote[0] != byte(wire.KindVote) {
+		if len(reply.Vote) > maxVoteSize || len(reply.Vote) > 0 && reply.Vote[0] != byte(wire.KindVote) {
 			reader.Failf("reply of member %d has %d bytes, expected a vote of at most %d", reply.Member, len(reply.Vote), maxVoteSize)
 		}
 		reader.ReadInto(reply.Tag[:])

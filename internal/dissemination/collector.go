@@ -10,11 +10,11 @@ const (
 	// holdDivisor bounds the wait of a reply for others to a part of the time since its block arrived. So
 	// it lengthens a cycle by at most that part, at any bandwidth and load, and is within the tolerance of recordDelays.
 	holdDivisor = 16
-	// maxCollectionCount bounds the blocks of one root whose replies a member collects, or keeps for a repetition.
+	// maxCollectionCount bounds the messages of one root whose replies a member collects, or keeps for a repetition.
 	maxCollectionCount = 8
 )
 
-// collection gathers the replies to one block from the members below this one.
+// collection gathers the replies to one message from the members below this one.
 type collection struct {
 	root      int
 	sequence  uint64
@@ -31,6 +31,8 @@ type collection struct {
 // the members below that child send it their votes, and it passes them on in bundles.
 type collector struct {
 	memberCount int
+	// minHoldTime is for the receipts that leave on arrival, which follow each other as closely as the copies.
+	minHoldTime time.Duration
 	// collections is keyed by root, oldest first. pending are those with replies.
 	collections map[int][]*collection
 	pending     []*collection
@@ -71,7 +73,7 @@ func (c *collector) addReply(now time.Duration, root int, reply Reply) {
 		return
 	}
 	if len(target.replies) == 0 {
-		target.dueAt, c.pending = now+(now-target.arrivedAt)/holdDivisor, append(c.pending, target)
+		target.dueAt, c.pending = now+max(c.minHoldTime, (now-target.arrivedAt)/holdDivisor), append(c.pending, target)
 	}
 	reply.Vote = bytes.Clone(reply.Vote)
 	target.isAwaited[reply.Member], target.replies = false, append(target.replies, reply)

@@ -28,6 +28,8 @@ type Envelope struct {
 	Sequence uint64
 	// DefersReceipt is true if the receipt waits for the vote on Message, so that both leave in one packet.
 	DefersReceipt bool
+	// IsCollected is true if the members below the child send it their receipts, which it passes on in bundles.
+	IsCollected bool
 	// Routes has one element for each member below that child.
 	Routes []Route
 	// Message is only its kind in a reference: a repair for which the child uses the message that it has forwarded before.
@@ -53,10 +55,10 @@ func (e *Envelope) ListChildren(parent int) (children []int) {
 	return children
 }
 
-// root u16 | sequence u64 | defers receipt u8 | route count u32 | (member u16 | parent u16) for each route
+// root u16 | sequence u64 | defers receipt u8 | is collected u8 | route count u32 | (member u16 | parent u16) for each route
 func (e *Envelope) appendHeader(buffer []byte) []byte {
 	buffer = codec.AppendUint64(evidence.AppendMember(buffer, e.Root), e.Sequence)
-	buffer = codec.AppendBool(buffer, e.DefersReceipt)
+	buffer = codec.AppendBool(codec.AppendBool(buffer, e.DefersReceipt), e.IsCollected)
 	return codec.AppendList(buffer, e.Routes, func(buffer []byte, route Route) []byte {
 		return evidence.AppendMember(evidence.AppendMember(buffer, route.Member), route.Parent)
 	})
@@ -79,7 +81,9 @@ func EncodeEnvelope(envelope *Envelope) []byte {
 // DecodeEnvelope parses the result of EncodeEnvelope. It checks no tag. Message aliases data and is not decoded.
 func DecodeEnvelope(roster *evidence.Roster, data []byte) (*Envelope, error) {
 	reader, memberCount := codec.NewReader(data[1:]), roster.GetMemberCount()
-	envelope := &Envelope{Root: roster.ReadMember(reader), Sequence: reader.ReadUint64(), DefersReceipt: reader.ReadBool()}
+	envelope := &Envelope{
+		Root: roster.ReadMember(reader), Sequence: reader.ReadUint64(), DefersReceipt: reader.ReadBool(), IsCollected: reader.ReadBool(),
+	}
 	hasRoute, childCounts := make([]bool, memberCount), make([]int, memberCount)
 	maxChildCount := ComputeShape(memberCount).getMaxChildCount()
 	envelope.Routes = codec.ReadList(reader, "route", memberCount, func() Route {

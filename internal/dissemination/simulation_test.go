@@ -226,7 +226,7 @@ func (s *simulation) receiveMessage(from, to int, data []byte) {
 			if !arrival.DefersReceipt {
 				s.promptCount++
 			}
-			if h.tree.Forward(arrival); arrival.IsNew {
+			if h.tree.Forward(arrival); arrival.IsNew && wire.Kind(arrival.Message[0]) != wire.KindCertificate {
 				s.receiveBlock(to, arrival.Message)
 			}
 		}

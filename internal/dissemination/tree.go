@@ -62,7 +62,7 @@ func NewTree(roster *evidence.Roster, self int, seed [32]byte) *Tree {
 	tree.topology = newTopology(roster.GetMemberCount(), self, shape, random)
 	tree.repairer = newRepairer(roster, tree.topology)
 	tree.usesCollectors = roster.IsLargeGroup()
-	tree.collector = collector{memberCount: roster.GetMemberCount(), collections: map[int][]*collection{}}
+	tree.collector = collector{memberCount: roster.GetMemberCount(), minHoldTime: tree.repairer.slack / 2, collections: map[int][]*collection{}}
 	for range roster.Members {
 		tree.peers = append(tree.peers, newPeer(random))
 	}
@@ -110,6 +110,7 @@ func (t *Tree) sendBranches(sent *flight, branches []branch) {
 		if data == nil || len(branch.routes) > 0 {
 			envelope := Envelope{Root: t.self, Sequence: sent.sequence, Routes: branch.routes, Message: sent.message}
 			envelope.DefersReceipt = sent.defersReceipts && sent.repairCount == 0
+			envelope.IsCollected = t.usesCollectors && sent.repairCount == 0
 			digest := envelope.computeDigest(sent.digest)
 			for index, route := range branch.routes {
 				branch.routes[index].Tag = t.peers[route.Member].computeTag(digest)
@@ -169,7 +170,7 @@ func (t *Tree) HandleMessage(now time.Duration, message Incoming) *Arrival {
 func (t *Tree) handleEnvelope(now time.Duration, message Incoming) *Arrival {
 	envelope := message.envelope
 	root, isDirect := &t.peers[envelope.Root], message.peer == envelope.Root
-	if isDirect && envelope.DefersReceipt && t.usesCollectors && len(envelope.Routes) > 0 {
+	if isDirect && envelope.IsCollected && len(envelope.Routes) > 0 {
 		t.collector.awaitReplies(now, envelope)
 	}
 	if isDirect && envelope.isReference() {
@@ -179,23 +180,18 @@ func (t *Tree) handleEnvelope(now time.Duration, message Incoming) *Arrival {
 		return nil
 	}
 	if !isDirect && !root.window.isUnused(envelope.Sequence) {
-		// This is a repair for a member whose vote is late. Its receipt prevents the next.
-		if !envelope.DefersReceipt && root.hasDeferred(envelope.Sequence) {
-			t.sendReceipts(now, envelope.Root)
-		} else if !envelope.DefersReceipt {
-			t.repeatReply(envelope.Root, envelope.Sequence, message.peer)
-		}
+		t.answerRepair(now, message)
 		return nil
 	}
 	arrival := &Arrival{Envelope: envelope, Children: envelope.ListChildren(t.self), data: message.data}
-	if arrival.IsNew = root.window.markUsed(envelope.Sequence); arrival.IsNew {
-		root.deferred = append(root.deferred, deferredReceipt{
-			sequence: envelope.Sequence, arrivedAt: now, source: message.peer, collector: t.findCollector(envelope, t.self),
-		})
-	} else {
-		t.repeatReply(envelope.Root, envelope.Sequence, message.peer)
+	if arrival.IsNew = root.window.markUsed(envelope.Sequence); !arrival.IsNew {
+		t.answerRepair(now, message)
+		return arrival
 	}
-	if !envelope.DefersReceipt || !arrival.IsNew || len(root.deferred) == maxDeferredCount {
+	receipt := deferredReceipt{sequence: envelope.Sequence, arrivedAt: now, source: message.peer, collector: t.findCollector(envelope)}
+	if !envelope.DefersReceipt && receipt.collector != envelope.Root {
+		t.sendReply(now, envelope.Root, receipt, nil)
+	} else if root.deferred = append(root.deferred, receipt); !envelope.DefersReceipt || len(root.deferred) == maxDeferredCount {
 		t.sendReceipts(now, envelope.Root)
 	}
 	return arrival

@@ -87,7 +87,6 @@ func affectBundles(bundleFault fault) fault {
 var faults = map[string]fault{
 	"drop bundles":                 affectBundles(dropMessage),
 	"delay bundles":                affectBundles(delayMessage),
-	"corrupt bundles":              affectBundles(corruptMessage),
 	"drop":                         combineFaults(dropMessage, passMessage),
 	"drop, with no receipts":       combineFaults(dropMessage, dropMessage),
 	"delay":                        combineFaults(delayMessage, passMessage),

@@ -12,15 +12,21 @@ import (
 // the root notices its loss as that of the block, and the repair makes this member send both directly.
 func (t *Tree) SendVote(now time.Duration, root int, vote []byte) {
 	peer := &t.peers[root]
-	if len(peer.deferred) != 1 || peer.deferred[0].collector == root || !t.peers[peer.deferred[0].collector].isReachable {
+	if len(peer.deferred) == 1 && peer.deferred[0].collector != root {
+		t.sendReply(now, root, peer.deferred[0], vote)
+		peer.deferred = peer.deferred[:0]
+	} else {
 		t.sendReceipts(now, root)
 		t.queueTransfer(root, vote)
-		return
 	}
-	receipt := peer.deferred[0]
+}
+
+// sendReply sends receipt and vote, which may be nil, to the collector.
+func (t *Tree) sendReply(now time.Duration, root int, receipt deferredReceipt, vote []byte) {
+	peer := &t.peers[root]
 	reply := Reply{Member: t.self, Sequence: receipt.sequence, HoldTime: now - receipt.arrivedAt, Source: receipt.source, Vote: vote}
 	reply.Tag = peer.computeTag(reply.computeDigest())
-	peer.deferred, peer.sentReplies = peer.deferred[:0], appendBounded(peer.sentReplies, reply)
+	peer.sentReplies = appendBounded(peer.sentReplies, reply)
 	t.queueTransfer(receipt.collector, EncodeBundle(&Bundle{Root: root, Replies: []Reply{reply}}))
 }
 
@@ -32,29 +38,39 @@ func (t *Tree) sendReceipts(now time.Duration, root int) {
 	t.peers[root].deferred = t.peers[root].deferred[:0]
 }
 
-// repeatReply follows a repair, from source, of a block whose reply has gone to a collector. The root counts that route as failed.
-func (t *Tree) repeatReply(root int, sequence uint64, source int) {
-	peer := &t.peers[root]
-	if index := slices.IndexFunc(peer.sentReplies, func(reply Reply) bool { return reply.Sequence == sequence }); index >= 0 {
-		t.queueTransfer(root, EncodeReceipt(sequence, 0, source))
-		t.queueTransfer(root, peer.sentReplies[index].Vote)
+// answerRepair takes an authentic envelope whose message this member has already. The receipt prevents the next repair.
+// If it has gone to a collector, this member repeats its reply directly, and the root counts the first route as failed.
+func (t *Tree) answerRepair(now time.Duration, message Incoming) {
+	envelope, peer := message.envelope, &t.peers[message.envelope.Root]
+	index := slices.IndexFunc(peer.sentReplies, func(reply Reply) bool { return reply.Sequence == envelope.Sequence })
+	switch {
+	case envelope.DefersReceipt || envelope.IsCollected:
+	case peer.hasDeferred(envelope.Sequence):
+		t.sendReceipts(now, envelope.Root)
+	case index >= 0:
+		t.queueTransfer(envelope.Root, EncodeReceipt(envelope.Sequence, 0, message.peer))
+		if vote := peer.sentReplies[index].Vote; vote != nil {
+			t.queueTransfer(envelope.Root, vote)
+		}
 		peer.sentReplies = slices.Delete(peer.sentReplies, index, index+1)
 	}
 }
 
-// findCollector returns the member that gets member's reply to envelope: the root's child above it, or the root.
-func (t *Tree) findCollector(envelope *Envelope, member int) int {
-	collector := envelope.Root
-	for depth := 1; t.usesCollectors && envelope.DefersReceipt && depth < t.shape.Depth; depth++ {
+// findCollector returns the member that gets this one's reply to envelope: the root's child above it, or else the root.
+func (t *Tree) findCollector(envelope *Envelope) int {
+	member := t.self
+	for range t.shape.Depth - 1 {
 		if index := slices.IndexFunc(envelope.Routes, func(route Route) bool { return route.Member == member }); index >= 0 {
 			member = envelope.Routes[index].Parent
-			collector = member
 		}
 	}
-	return collector
+	if !envelope.IsCollected || member == t.self || !t.peers[member].isReachable {
+		return envelope.Root
+	}
+	return member
 }
 
-// handleBundle returns the replies for this member that are authentic and new. So a member has at most one for each message.
+// handleBundle returns the replies with a vote for this member that are authentic and new. So a member has at most one for each message.
 func (t *Tree) handleBundle(now time.Duration, from int, bundle *Bundle) (replies []Reply) {
 	if bundle.Root != t.self {
 		if len(bundle.Replies) == 1 && bundle.Replies[0].Member == from {
@@ -71,7 +87,9 @@ func (t *Tree) handleBundle(now time.Duration, from int, bundle *Bundle) (replie
 		if expected := member.computeTag(reply.computeDigest()); hmac.Equal(expected[:], reply.Tag[:]) {
 			member.replyWindow.markUsed(reply.Sequence)
 			t.repairer.recordReceipt(now, reply.Member, receipt{sequence: reply.Sequence, holdTime: reply.HoldTime, source: reply.Source})
-			replies = append(replies, reply)
+			if len(reply.Vote) > 0 {
+				replies = append(replies, reply)
+			}
 		}
 	}
 	return replies

@@ -19,6 +19,26 @@ func TestRootOfALargeGroupGetsVotesInBundles(t *testing.T) {
 	if count := s.hosts[root].receivedCount / blockCount; count > memberCount/5 {
 		t.Errorf("the root gets %d messages for each block, expected at most %d", count, memberCount/5)
 	}
+	s.hosts[root].receivedCount = 0
+	s.hosts[root].tree.Broadcast(s.now, []byte{byte(wire.KindCertificate), 0})
+	s.applyEffects(root)
+	s.runFor(time.Second)
+	if count, tree := s.hosts[root].receivedCount, s.hosts[root].tree; count > memberCount/5 || tree.GetRepairCount() > 0 {
+		t.Errorf("a certificate causes %d messages and %d repairs, expected at most %d and none", count, tree.GetRepairCount(), memberCount/5)
+	}
+}
+
+// The faulty collectors alter one reply of each bundle, which moves only that member. The faulty members never vote.
+func TestLossesOfSingleRepliesAreShortAndEnd(t *testing.T) {
+	t.Parallel()
+	const memberCount = 1000
+	usual := newSimulation(t, memberCount, 0).sendBlocks(20).getQuantile(0.5)
+	s := newSimulation(t, memberCount, 0)
+	s.corruptMembers(affectBundles(corruptMessage), 0)
+	longest, slowCount := s.sendBlocks(80).getQuantile(1), s.sendBlocks(20).countSlowBlocks(usual*3/2)
+	if longest > 3*usual || slowCount > 1 {
+		t.Errorf("a block takes %s, and %d later ones are slow, expected at most %s and 1", longest, slowCount, 3*usual)
+	}
 }
 
 // voteFixture has one block under way, which leaf has from collector. reply is the message with which leaf has voted.
@@ -79,7 +99,7 @@ func TestCollectorPassesOnOneReplyOfEachMemberBelowIt(t *testing.T) {
 	tree := f.hosts[f.collector].tree
 	foreign, _ := DecodeBundle(f.roster, f.reply)
 	foreign.Replies[0].Member = f.hosts[root].tree.topology.listBranches()[1].member
-	f.now += 16 * time.Millisecond
+	f.now += 160 * time.Millisecond
 	f.passData(foreign.Replies[0].Member, f.collector, f.reply)
 	f.passData(foreign.Replies[0].Member, f.collector, EncodeBundle(foreign))
 	if deadline := tree.GetDeadline(); deadline != Never {
@@ -87,8 +107,8 @@ func TestCollectorPassesOnOneReplyOfEachMemberBelowIt(t *testing.T) {
 	}
 	f.passData(f.leaf, f.collector, f.reply)
 	f.passData(f.leaf, f.collector, f.reply)
-	if delay := tree.GetDeadline() - f.now; delay != time.Millisecond {
-		t.Fatalf("the reply waits for %s, expected 1ms", delay)
+	if delay := tree.GetDeadline() - f.now; delay != 10*time.Millisecond {
+		t.Fatalf("the reply waits for %s, expected 10ms", delay)
 	}
 	tree.HandleTimer(tree.GetDeadline())
 	if transfers := tree.TakeTransfers(); len(transfers) != 1 || transfers[0].To != root || !bytes.Equal(transfers[0].Data, f.reply) {
@@ -118,7 +138,7 @@ func TestBundleHasOnlyVotes(t *testing.T) {
 	longest := &wire.Vote{}
 	longest.Vote.Reject(evidence.MaxBlockEntryCount - 1)
 	for vote, isValid := range map[*[]byte]bool{
-		new(wire.Append(nil, longest)): true, {}: false, {byte(wire.KindSubmit)}: false, new(bytes.Repeat(testVote, maxVoteSize)): false,
+		new(wire.Append(nil, longest)): true, {}: true, {byte(wire.KindSubmit)}: false, new(bytes.Repeat(testVote, maxVoteSize)): false,
 	} {
 		data := EncodeBundle(&Bundle{Replies: []Reply{{Member: 1, Vote: *vote}}})
 		if _, err := DecodeBundle(roster, data); (err == nil) != isValid || len(data) != 7+ReplyOverhead+len(*vote) {

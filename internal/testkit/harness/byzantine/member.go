@@ -84,8 +84,9 @@ func (m *member) handleOutgoing(peer int, data []byte) {
 	}
 	if root, reply := m.decodeOwnReply(data); reply != nil {
 		// The filters decide on the receipt and the vote as in a small group.
-		m.sendFiltered(root, reply.EncodeReceipt())
-		m.sendFiltered(root, reply.Vote)
+		if m.sendFiltered(root, reply.EncodeReceipt()); len(reply.Vote) > 0 {
+			m.sendFiltered(root, reply.Vote)
+		}
 		return
 	}
 	if block, isOwnShard := m.joiner.addMessage(peer, data); !isOwnShard || m.usesForwarders {
