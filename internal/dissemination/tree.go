@@ -62,7 +62,7 @@ func NewTree(roster *evidence.Roster, self int, seed [32]byte) *Tree {
 	tree.topology = newTopology(roster.GetMemberCount(), self, shape, random)
 	tree.repairer = newRepairer(roster, tree.topology)
 	tree.usesCollectors = roster.IsLargeGroup()
-	tree.collector = collector{memberCount: roster.GetMemberCount(), minHoldTime: tree.repairer.slack / 2, collections: map[int][]*collection{}}
+	tree.collector = collector{memberCount: len(roster.Members), minHoldTime: tree.repairer.slack / 2, collections: map[int][]*collection{}}
 	for range roster.Members {
 		tree.peers = append(tree.peers, newPeer(random))
 	}

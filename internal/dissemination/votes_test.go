@@ -24,7 +24,7 @@ func TestRootOfALargeGroupGetsVotesInBundles(t *testing.T) {
 	s.applyEffects(root)
 	s.runFor(time.Second)
 	if count, tree := s.hosts[root].receivedCount, s.hosts[root].tree; count > memberCount/5 || tree.GetRepairCount() > 0 {
-		t.Errorf("a certificate causes %d messages and %d repairs, expected at most %d and none", count, tree.GetRepairCount(), memberCount/5)
+		t.Errorf("a certificate causes %d messages and %d repairs, expected up to %d and 0", count, tree.GetRepairCount(), memberCount/5)
 	}
 }
 
