@@ -82,11 +82,7 @@ type Engine struct {
 
 // NewEngine starts a member from the heads and locks on its disk, which may be old or empty.
 func NewEngine(config Config, heads []evidence.Head, locks durable.Locks, now Now) *Engine {
-	engine := &Engine{View: View{roles: newRoles(config, heads, locks, now)}, nextTickAt: now.Counter, writtenAt: local.Never}
-	if config.Roster.IsLargeGroup() || config.ForcesCollectors {
-		engine.roles.poll.UseCollectors()
-	}
-	return engine
+	return &Engine{View: View{roles: newRoles(config, heads, locks, now)}, nextTickAt: now.Counter, writtenAt: local.Never}
 }
 
 // applyInput runs input at now. If the process ran late, the relay is not blamed for that time.
@@ -104,11 +100,7 @@ func (e *Engine) applyInput(now Now, input func()) {
 
 // Step handles a verified message from another member.
 func (e *Engine) Step(now Now, from int, message wire.Message) {
-	e.applyInput(now, func() {
-		if !e.roles.canVote() || !e.roles.poll.HandleCollection(from, message) {
-			e.roles.routeMessage(from, message)
-		}
-	})
+	e.applyInput(now, func() { e.roles.routeMessage(from, message) })
 }
 
 // SetReachable records whether messages pass between this member and peer.

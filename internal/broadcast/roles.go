@@ -56,6 +56,9 @@ func newRoles(config Config, heads []evidence.Head, locks durable.Locks, now Now
 	r.supplier = catchup.NewSupplier(member, writes, r.state, r.isVoting)
 	r.supplier.Stored = voter.StoredChains{State: r.state}
 	r.poll = catchup.NewPoll(member, r.state, r.fetcher.RecordClaim)
+	if config.Roster.IsLargeGroup() || config.ForcesCollectors {
+		r.poll.UseCollectors()
+	}
 	r.sequencer = catchup.NewSequencer(member, r.state, r.ledger, r.state.GetHeldLinks(), r.poll)
 	r.rejoin = rejoin.New(member, writes, rejoin.Ports{
 		GetHead: r.state.GetHead, MergeSummary: merger.MergeSummary, AbsorbLinks: r.ledger.AbsorbLinks,
@@ -148,6 +151,10 @@ func (r *roles) routeMessage(from int, message wire.Message) {
 	case *wire.Progress:
 		r.poll.HandleReply(from, message)
 		r.sequencer.HandleReply(from, message)
+	case *wire.PollRequest, *wire.PollProposal, *wire.PollSignature, *wire.PollCertificate:
+		if r.canVote() {
+			r.poll.HandleCollection(from, message)
+		}
 	case *wire.Query:
 		r.reporter.HandleQuery(from, message)
 	case *wire.Answer:

@@ -45,7 +45,8 @@ func TestSurveyAsksASampleUntilAPeerHasAnOffer(t *testing.T) {
 			}
 		}
 		if result, isComplete := asker.FinishSurvey(0); !isComplete || result.IsLarge != isLarge || len(askedPeers) != expectedCount {
-			t.Errorf("survey of %d peers gives %+v, %t, expected %d peers and IsLarge %t", len(askedPeers), result, isComplete, expectedCount, isLarge)
+			t.Errorf("survey of %d peers gives %+v, %t, expected %d peers and IsLarge %t",
+				len(askedPeers), result, isComplete, expectedCount, isLarge)
 		}
 	}
 }

@@ -44,7 +44,8 @@ func newFirstComparison(finder *conflictFinder) *firstComparison {
 	}
 	for _, epoch := range finder.epochs {
 		if claims, count := epoch.BuildQuery(node.self), node.roster.GetMemberCount(); claims != nil {
-			query := &firstQuery{epoch: epoch, message: encodeConflictQuery(epoch, claims), hasReplied: make([]bool, count), resendAt: make([]time.Duration, count)}
+			query := &firstQuery{epoch: epoch, message: encodeConflictQuery(epoch, claims)}
+			query.hasReplied, query.resendAt = make([]bool, count), make([]time.Duration, count)
 			created.queries = append(created.queries, query)
 		}
 	}

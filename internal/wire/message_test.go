@@ -79,6 +79,10 @@ func (f *fixture) listMessages() []wire.Message {
 		&wire.ProbeReply{Nonce: 5, Gap: 7},
 		&wire.ProgressRequest{Nonce: 6, LockedBy: testTime},
 		&wire.Progress{Nonce: 6, Heights: []uint64{0, 1, 300, 2}},
+		&wire.PollRequest{Nonce: 6},
+		wire.NewPollProposal([]uint64{6}, heights),
+		&wire.PollSignature{Digest: evidence.Digest{1}, Signature: evidence.Signature{2}},
+		&wire.PollCertificate{Nonces: []uint64{6}, Heights: heights, Signatures: []evidence.MemberSignature{{}, {Member: 1}, {Member: 3}}},
 	}
 }
 
@@ -91,7 +95,7 @@ func TestEveryKindSurvivesRoundTrip(t *testing.T) {
 func (f *fixture) checkRoundTrips(t *testing.T) {
 	t.Helper()
 	messages := f.listMessages()
-	if expected := int(wire.KindSelfProposal); len(messages) != expected {
+	if expected := int(wire.KindPollCertificate); len(messages) != expected {
 		t.Fatalf("fixture has %d kinds, expected %d", len(messages), expected)
 	}
 	for _, message := range append(messages, &wire.Term{Requested: 1, IsComplaint: true}, &wire.Probe{IsPadded: true}) {

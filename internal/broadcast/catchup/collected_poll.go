@@ -43,10 +43,10 @@ type collectedRequest struct {
 // UseCollectors precedes all inputs. It makes the member ask every peer only if the collectors fail.
 func (p *Poll) UseCollectors() { p.collector = newCollector(p.member, p.chains, p.handleCertificate) }
 
-// HandleCollection reports whether message is one of a collected poll. It requires that the member can vote.
-func (p *Poll) HandleCollection(peer int, message wire.Message) bool {
+// HandleCollection takes a message of a collected poll. It requires that the member can vote.
+func (p *Poll) HandleCollection(peer int, message wire.Message) {
 	if p.collector == nil {
-		return false
+		return
 	}
 	switch message := message.(type) {
 	case *wire.PollRequest:
@@ -57,10 +57,7 @@ func (p *Poll) HandleCollection(peer int, message wire.Message) bool {
 		p.collector.handleSignature(peer, message)
 	case *wire.PollCertificate:
 		p.handleCertificate(peer, message)
-	default:
-		return false
 	}
-	return true
 }
 
 // computeNeededTime returns the least request.sentAt that meets the period and the demands.
@@ -136,7 +133,9 @@ func (p *Poll) verifyCertificate() {
 		if certificate := asked.certificate; certificate != nil && p.hasStored(certificate.Heights) {
 			asked.isVerifying = true
 			message := wire.BuildPollMessage(p.member.Roster, wire.NewPollProposal(certificate.Nonces, certificate.Heights).ComputeDigest())
-			p.member.VerifyLater(message, certificate.Signatures, func(invalidMembers []int) { p.handleVerdict(asked, len(invalidMembers) == 0) })
+			p.member.VerifyLater(message, certificate.Signatures, func(invalidMembers []int) {
+				p.handleVerdict(asked, len(invalidMembers) == 0)
+			})
 			return
 		}
 	}

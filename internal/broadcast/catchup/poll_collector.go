@@ -102,7 +102,8 @@ func (c *collector) tick() {
 	}
 	if open := c.collection; open != nil && now >= open.retryAt {
 		// Half a tick less, so that the jitter of the ticks skips none.
-		open.retryAt = now + local.ComputeBackoff(member.Timing.TickInterval, len(open.attempts), local.Never) - member.Timing.TickInterval/2
+		interval := member.Timing.TickInterval
+		open.retryAt = now + local.ComputeBackoff(interval, len(open.attempts), local.Never) - interval/2
 		c.sendProposal(open)
 	}
 }
@@ -123,16 +124,17 @@ func (c *collector) handleProposal(collector int, proposal *wire.PollProposal) {
 	member, least := c.member, c.readings[collector]
 	if least == nil || least.nonceDigest != proposal.NonceDigest {
 		least = &reading{
-			nonceDigest: proposal.NonceDigest, lockedBy: member.Now.Time.Latest, expiresAt: member.Now.Counter + ComputeMaxLag(member.Roster),
-			heights: listHeights(c.chains, len(proposal.Heights), false),
+			nonceDigest: proposal.NonceDigest, lockedBy: member.Now.Time.Latest,
+			expiresAt: member.Now.Counter + ComputeMaxLag(member.Roster), heights: listHeights(c.chains, len(proposal.Heights), false),
 		}
 		c.readings[collector] = least
 	}
 	for sender, height := range proposal.Heights {
 		if least.heights[sender] > height {
-			if least.heights[sender] = min(least.heights[sender], c.chains.GetLockedHead(sender, least.lockedBy).Height); least.heights[sender] > height {
-				return
-			}
+			least.heights[sender] = min(least.heights[sender], c.chains.GetLockedHead(sender, least.lockedBy).Height)
+		}
+		if least.heights[sender] > height {
+			return
 		}
 	}
 	signed := &wire.PollSignature{Digest: proposal.ComputeDigest()}

@@ -62,7 +62,8 @@ func TestAnswerOmitsOnlyAReportThatEqualsTheAskers(t *testing.T) {
 		if !isAnswer {
 			t.Fatal(err)
 		}
-		roletest.RequireElements(t, "counts of heights and summaries", []int{len(answer.Heights), len(answer.Locked)}, expectedCount, expectedCount)
+		roletest.RequireEqual(t, "height count", len(answer.Heights), expectedCount)
+		roletest.RequireEqual(t, "summary count", len(answer.Locked), expectedCount)
 	}
 }
 

@@ -12,7 +12,8 @@ import (
 )
 
 var pollKinds = []wire.Kind{
-	wire.KindProgressRequest, wire.KindProgress, wire.KindPollRequest, wire.KindPollProposal, wire.KindPollSignature, wire.KindPollCertificate,
+	wire.KindProgressRequest, wire.KindProgress,
+	wire.KindPollRequest, wire.KindPollProposal, wire.KindPollSignature, wire.KindPollCertificate,
 }
 
 // startSilentPolls returns a large group in which f members take no part in any poll.

@@ -27,7 +27,8 @@ func TestBulkSendersTakeTurnsInBlocks(t *testing.T) {
 			}
 		}
 		// Within a block the links are grouped by sender, so only its end shows the turns.
-		if senderCounts := slices.Delete(slices.Clone(counts), relay.member, relay.member+1); slices.Max(senderCounts)-slices.Min(senderCounts) > 1 {
+		senderCounts := slices.Delete(slices.Clone(counts), relay.member, relay.member+1)
+		if slices.Max(senderCounts)-slices.Min(senderCounts) > 1 {
 			t.Errorf("after a block the senders have %v batches, expected a difference of at most 1", senderCounts)
 		}
 	}

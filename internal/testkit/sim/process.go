@@ -134,7 +134,9 @@ func (p *process) flushOutput() {
 		p.schedule(p.drawDuration(p.maxDelay), func() { p.engine.HandleVerdict(p.readNow(), certificate, findInvalidVoters(certificate)) })
 	}
 	for _, verification := range output.Verifications {
-		p.schedule(p.drawDuration(p.maxDelay), func() { p.engine.HandleVerification(p.readNow(), verification, findInvalidSigners(verification)) })
+		p.schedule(p.drawDuration(p.maxDelay), func() {
+			p.engine.HandleVerification(p.readNow(), verification, findInvalidSigners(verification))
+		})
 	}
 	if p.write == nil && p.engine.HasWrite() {
 		p.startWrite()
