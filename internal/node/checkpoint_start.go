@@ -50,10 +50,12 @@ func (n *Node) maySkipLinks(part *history.Part) bool {
 func (n *Node) recoverStore(ctx context.Context) (store.State, error) {
 	state, err := n.store.Recover()
 	part := n.history.ListParts()[n.roster.Epoch-1]
-	if err != nil || !n.maySkipLinks(part) {
+	if err != nil {
 		return state, err
 	}
-	n.driver.hasStorageFailed.Store(false)
+	if n.driver.hasStorageFailed.Store(false); !n.maySkipLinks(part) {
+		return n.adoptArchive(ctx, state)
+	}
 	threshold := checkpoint.Threshold{
 		BulletinCount: n.computeMinStartCount(part),
 		HistoryBytes:  min(n.settings.CatchUpLimit, math.MaxUint64/limitBytesPerBulletin) * limitBytesPerBulletin,
@@ -62,8 +64,10 @@ func (n *Node) recoverStore(ctx context.Context) (store.State, error) {
 	// ignoredPeers are the last f whose offer no peer could serve.
 	for ignoredPeers := []int(nil); ; {
 		offer := n.checkpoints.surveyPeers(ctx, threshold, ignoredPeers)
-		if offer.Checkpoint == nil {
+		if ctx.Err() != nil {
 			return state, ctx.Err()
+		} else if offer.Checkpoint == nil {
+			return n.adoptArchive(ctx, state)
 		}
 		point := history.StartPoint{Part: part, Latest: offer.Checkpoint.Latest}
 		for _, length := range offer.Checkpoint.Lengths {

@@ -204,12 +204,12 @@ func TestPublishWaitsForTheRepairOfItsIDLookup(t *testing.T) {
 	c := startCluster(t, 4)
 	sender := c.hosts[1]
 	c.publishBulletins(sender, id)
+	sender.droppedKind.Store(uint32(KindBackfill)) // The scrub may find the damage first.
 	c.waitUntil("that the archive holds the bulletin", func() bool {
 		// The store writes its archive only after enough deliveries. A failed publish is repeated.
 		_, _ = c.hosts[2].Publish(t.Context(), []evidence.Content{{Body: make([]byte, evidence.MaxBodySize)}})
 		return c.tryDamageArchive(sender, id)
 	})
-	sender.droppedKind.Store(uint32(KindBackfill))
 	_, err := sender.Publish(t.Context(), buildContents(id))
 	requireError(t, err, nodeerror.ErrStorageUnavailable)
 

@@ -9,6 +9,8 @@ import (
 	"github.com/hillcrest-clearing/quorate/evidence"
 	"github.com/hillcrest-clearing/quorate/internal/history"
 	"github.com/hillcrest-clearing/quorate/internal/repair"
+	"github.com/hillcrest-clearing/quorate/internal/store"
+	"github.com/hillcrest-clearing/quorate/internal/wait"
 )
 
 // newRepairLoop connects the repair of holes with n.
@@ -22,7 +24,7 @@ func (n *Node) newRepairLoop() *repair.Loop {
 	parts := n.history.ListParts()
 	return repair.NewLoop(n.roster, repair.Config{
 		Parts: parts[:min(n.roster.Epoch, uint64(len(parts)))], Peers: peers, NewFetch: n.newFetchFunc,
-		GetHealth: n.GetHealth, Logger: n.logger,
+		NewAdoption: n.newAdoption, GetHealth: n.GetHealth, Logger: n.logger,
 		AskPeer: func(ctx context.Context, peer int, query []byte) []byte {
 			return n.queries.fetchAnswer(ctx, peer, kindPossessionQuery, query)
 		},
@@ -36,6 +38,39 @@ func (n *Node) newRepairLoop() *repair.Loop {
 		},
 		Closed: closedStores{closedEpochs: n.service.closed, findStart: n.findClosingStart},
 	})
+}
+
+// newAdoption checks the links of a file as it would a peer's, once a quorum is there to compare them.
+func (n *Node) newAdoption(part *history.Part) store.Adoption {
+	return store.Adoption{
+		Now: evidence.Time(time.Now().UnixNano()),
+		IsOnBranch: func(ctx context.Context, links []evidence.Delivery) bool {
+			wait.ForCondition(ctx, minBackfillTimeout, func() bool { return n.GetHealth().HasQuorum })
+			retained := n.backfiller.removeOtherBranches(ctx, part, links)
+			if n.pinLogs[part.File.Roster.Epoch].RequiresProofs() {
+				retained = n.backfiller.prover.SelectProven(ctx, n.backfiller.proofEpochs[part], retained, part.GetRetainedHeads())
+			}
+			return len(retained) == len(links)
+		},
+	}
+}
+
+// adoptArchive returns state after the store of the current epoch, which no engine uses, has adopted what archive_dir has of it.
+func (n *Node) adoptArchive(ctx context.Context, state store.State) (store.State, error) {
+	adoption, hasTried := n.newAdoption(n.history.ListParts()[n.roster.Epoch-1]), false
+	for !n.getVoterState().HasAllVotes() {
+		hasAdvanced, err := n.store.AdoptFiles(ctx, adoption)
+		if err != nil && ctx.Err() == nil {
+			n.logger.Warn("the adoption of archive_dir has failed: the node fetches the rest from its peers", "error", err)
+		}
+		if hasTried = hasTried || hasAdvanced || err != nil; !hasAdvanced {
+			break
+		}
+	}
+	if !hasTried {
+		return state, nil
+	}
+	return n.store.Recover()
 }
 
 // holeError ends an engine whose store continues above holes, with links.

@@ -2,6 +2,7 @@ package repair
 
 import (
 	"context"
+	"errors"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -18,7 +19,7 @@ func (e *epoch) newEmptyFetch() []uint64 {
 	return slices.Repeat([]uint64{store.SkipSender}, e.File.Roster.GetMemberCount())
 }
 
-// repairDamage fetches one hole of each sender. If no peer has their first links, it fetches the lowest ones that a peer has.
+// repairDamage fetches one hole of each sender. After a failure, it fetches only from the lowest links that a peer offers.
 func (l *Loop) repairDamage(ctx context.Context, e *epoch) (hasAdvanced bool, err error) {
 	holes, bySender := e.Store.ListDamage(), map[int][]store.Hole{}
 	if len(holes) == 0 {
@@ -32,28 +33,48 @@ func (l *Loop) repairDamage(ctx context.Context, e *epoch) (hasAdvanced bool, er
 		selected := candidates[e.failureCount%len(candidates)]
 		heights[sender], lastHeights[sender] = selected.FirstHeight-1, selected.LastHeight
 	}
-	links, err := e.fetch(ctx, heights)
-	if err != nil {
-		offers, within := l.surveyPeers(ctx, e, heights, l.Peers), e.newEmptyFetch()
+	if e.needsSurvey {
+		offers := l.surveyPeers(ctx, e, heights, l.listReachablePeers())
 		for sender, lastHeight := range lastHeights {
-			if lowest := offers.lowestHeights[sender]; heights[sender]+1 < lowest && lowest <= lastHeight {
-				within[sender] = lowest - 1
+			if lowest := offers.lowestHeights[sender]; lowest <= lastHeight {
+				heights[sender] = max(heights[sender], lowest-1)
+			} else if !offers.isUnknown[sender] {
+				heights[sender] = store.SkipSender
 			}
 		}
-		if asksForLinks(within) {
-			links, err = e.fetch(ctx, within)
-		}
+	}
+	var links []evidence.Delivery
+	if err = new(store.UnsuppliedError); asksForLinks(heights) {
+		links, err = e.fetch(ctx, heights)
 	}
 	if err == nil {
 		err = e.Store.Repair(links)
 	}
-	if hasAdvanced = !slices.Equal(holes, e.Store.ListDamage()); !hasAdvanced {
+	if e.needsSurvey = slices.Equal(holes, e.Store.ListDamage()); e.needsSurvey {
 		e.failureCount++
 	}
+	hasAdvanced = !e.needsSurvey
 	return hasAdvanced, err
 }
 
-// fetchSkippedLinks fetches what a start from a checkpoint has skipped. It works only while the node is live, and half of the time.
+func (l *Loop) listReachablePeers() (peers []int) {
+	for peer := range l.epochs[len(l.epochs)-1].File.Roster.Members {
+		if l.IsReachable(peer) {
+			peers = append(peers, peer)
+		}
+	}
+	return peers
+}
+
+func (l *Loop) newAdoption(e *epoch) store.Adoption {
+	adoption := l.NewAdoption(e.Part)
+	if adoption.Fetch = e.fetch; e.IsClosed() {
+		adoption.Ends = e.GetRetainedHeads()
+	}
+	return adoption
+}
+
+// fetchSkippedLinks adopts or fetches what a start from a checkpoint has skipped, while the node is live. It fetches half of the time.
 func (l *Loop) fetchSkippedLinks(ctx context.Context, e *epoch) (hasAdvanced bool, err error) {
 	if !l.GetHealth().Live {
 		return false, nil
@@ -61,6 +82,9 @@ func (l *Loop) fetchSkippedLinks(ctx context.Context, e *epoch) (hasAdvanced boo
 		if err := e.Store.EndCatchUp(); err != nil {
 			return false, err
 		}
+	}
+	if hasAdvanced, err := e.Store.AdoptOlderFiles(ctx, l.newAdoption(e)); hasAdvanced || err != nil {
+		return hasAdvanced, err
 	}
 	startedAt := time.Now()
 	if isComplete, err := e.Store.FetchOlderLinks(ctx, e.fetch); isComplete || err != nil {
@@ -80,6 +104,12 @@ func (l *Loop) fetchLastLinks(ctx context.Context, e *epoch) (hasAdvanced bool, 
 	}
 	if e.start != nil {
 		return l.fetchStart(ctx, e)
+	} else if hasAdvanced, err := e.Store.AdoptFiles(ctx, l.newAdoption(e)); hasAdvanced {
+		e.isExhausted.Store(false)
+		l.Closed.DeliverLinks(e.Part, nil)
+		return true, nil
+	} else if _, isUnsupplied := errors.AsType[*store.UnsuppliedError](err); isUnsupplied {
+		return false, err // The next attempts show whether the links before a file are lost.
 	}
 	heights := e.ListMissingHeights(store.SkipSender)
 	var links []evidence.Delivery
@@ -183,6 +213,7 @@ func (l *Loop) listUnsuppliedHoles(e *epoch, heights []uint64, offers survey) []
 		return nil
 	}
 	holes := offers.listHoles(heights)
+	e.needsSurvey = e.needsSurvey || len(holes) > 0
 	for _, hole := range holes {
 		l.Logger.Warn("no member has some links of a sender: the node continues above them", "epoch", e.File.Roster.Epoch,
 			"sender", e.File.Roster.Members[hole.Sender].Name, "first_height", hole.FirstHeight, "last_height", hole.LastHeight)

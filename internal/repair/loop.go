@@ -20,6 +20,9 @@ import (
 // A job that has nothing to do, or has failed, runs again after one of these. The short one is for jobs that reads wait for.
 const shortInterval, longInterval = 250 * time.Millisecond, time.Second
 
+// minIntervalPerPeer lengthens those in a large group, since a job that fails asks every peer.
+const minIntervalPerPeer = 5 * time.Millisecond
+
 // Config connects a Loop with its node.
 type Config struct {
 	// Parts ends with the current epoch.
@@ -28,6 +31,8 @@ type Config struct {
 	Peers []int
 	// NewFetch returns a function that gets verified links of part from some peer.
 	NewFetch func(part *history.Part) store.FetchFunc
+	// NewAdoption returns one without Ends and Fetch.
+	NewAdoption func(part *history.Part) store.Adoption
 	// AskPeer returns the answer of peer to query, a result of Query.Append, or nil after a timeout.
 	AskPeer     func(ctx context.Context, peer int, query []byte) []byte
 	IsReachable func(peer int) bool
@@ -69,6 +74,8 @@ type epoch struct {
 	search *history.AnchorSearch
 	// failureCount counts the failed repairs of damage. It selects each sender's next hole.
 	failureCount int
+	// needsSurvey is true if no peer may have the first links of the damage.
+	needsSurvey bool
 	// isExhausted is true while the peers supply none of the last links that the closed part lacks.
 	isExhausted atomic.Bool
 }
@@ -134,7 +141,7 @@ func (l *Loop) runJob(ctx context.Context, due *job, deadline time.Time) (stalle
 			return stalledTime
 		}
 	}
-	due.dueAt = time.Now().Add(wait.ComputePeriodDelay(due.interval))
+	due.dueAt = time.Now().Add(wait.ComputePeriodDelay(max(due.interval, time.Duration(len(l.Peers))*minIntervalPerPeer)))
 	return stalledTime
 }
 

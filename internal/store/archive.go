@@ -106,11 +106,16 @@ func (a *archive) appendDeliveries(deliveries []evidence.Delivery) {
 	a.progress.archiveSize, _ = a.records.getSizes()
 }
 
-// appendRow gives next, the row of the next ordinal, its history and appends it. The caller holds mutex.
+// appendRow adds next, the row of the next ordinal, to the file and the progress. The caller holds mutex.
 func (a *archive) appendRow(next *row) {
-	next.extendHistory(a.progress.history, a.progress.salts)
-	a.rows.appendFrame(a.seed.DeriveSeed(rowsDomain), func(buffer []byte, _ int64) []byte { return appendRow(buffer, next) })
+	a.writeRow(next, a.progress.history)
 	a.progress.linkCount, a.progress.history = a.progress.linkCount+1, next.history
+}
+
+// writeRow gives next its history, and appends it to the file.
+func (a *archive) writeRow(next *row, previousHistory uint64) {
+	next.extendHistory(previousHistory, a.progress.salts)
+	a.rows.appendFrame(a.seed.DeriveSeed(rowsDomain), func(buffer []byte, _ int64) []byte { return appendRow(buffer, next) })
 }
 
 // getProgress returns a copy of the progress.

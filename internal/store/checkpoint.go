@@ -4,7 +4,9 @@ import (
 	"context"
 	"errors"
 	"io"
+	"slices"
 
+	"github.com/hillcrest-clearing/quorate/internal/store/index"
 	"github.com/hillcrest-clearing/quorate/internal/store/wal"
 
 	"github.com/hillcrest-clearing/quorate/internal/wait"
@@ -69,15 +71,15 @@ func (w *writer) writeCheckpoint(next *wal.Rotation) error {
 	})
 }
 
-// saveManifest stores the manifest with the archive's current runs. The caller holds manifestMutex.
-func (w *writer) saveManifest() error {
+// saveManifest stores the manifest with the archive's current runs and then added. The caller holds manifestMutex.
+func (w *writer) saveManifest(added ...*index.Run) error {
 	if err := w.archive.directory.syncEntries(); err != nil {
 		return err
 	}
 	runs, hasUnindexed := w.archive.getRuns()
 	w.manifest.serial++
 	w.manifest.runs, w.manifest.hasUnindexed = nil, hasUnindexed
-	for _, run := range runs {
+	for _, run := range slices.Concat(runs, added) {
 		w.manifest.runs = append(w.manifest.runs, run.RunInfo)
 	}
 	return w.archive.writeManifest(&w.manifest)

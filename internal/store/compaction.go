@@ -68,7 +68,7 @@ func (w *writer) mergeNewestRuns(ctx context.Context) error {
 func (w *writer) installRuns(change runChange) error {
 	w.manifestMutex.Lock()
 	w.archive.replaceRuns(change)
-	err := w.performWrite("replace index runs", w.saveManifest)
+	err := w.performWrite("replace index runs", func() error { return w.saveManifest() })
 	w.manifestMutex.Unlock()
 	if err == nil {
 		return w.archive.runFiles.DeleteRuns(change.replaced...)

@@ -67,6 +67,9 @@ func (s *deliveryScan) findNextSpan(a *archive) (lowest int, err error) {
 	for index := range s.spans {
 		span := &s.spans[index]
 		if len(span.ordinals) == 0 {
+			if span.nextHeight > a.getHead(span.sender).Height { // An adopted file can end within a run.
+				return index, ErrNotFetched
+			}
 			count := min(maxLookupCount, max(span.lastHeight, span.nextHeight)-span.nextHeight+1)
 			if span.ordinals, err = a.findOrdinals(span.sender, span.nextHeight, int(count)); err != nil {
 				return index, err

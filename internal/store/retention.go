@@ -69,6 +69,9 @@ type retentionState struct {
 	isListed atomic.Bool
 	// discardedDigests is the set of the ready digests of archived links that a rebuild has found to be of another branch.
 	discardedDigests sync.Map
+	// refusedFiles is the set of each periodfile.File that AdoptFiles has refused.
+	refusedFiles      sync.Map
+	hasRefusedOwnFile atomic.Bool
 	// fs is the file system of Directory.
 	fs *disk.TimeoutFS
 	// fileMutex keeps ReviewReleases from replacing a file while ArchivePeriods checks or writes files.

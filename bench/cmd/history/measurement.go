@@ -51,7 +51,9 @@ func (m *measurement) measureCluster(ctx context.Context, executable, directory 
 		return err
 	}
 	m.results.addCell("data directory", fmt.Sprintf("%d MiB", datadir.MeasureSize(m.nodes[0].settings.DataDirectory)>>20))
-	for _, measure := range []func(context.Context) error{m.measureRestarts, m.measureLatest, m.measureReads, m.measureCatchUp} {
+	for _, measure := range []func(context.Context) error{
+		m.measureRestarts, m.measureLatest, m.measureReads, m.measureCatchUp, m.measureAdoption,
+	} {
 		if err := measure(ctx); err != nil {
 			return err
 		}

@@ -24,6 +24,7 @@ import (
 type node struct {
 	settings                                  *config.Node
 	executable, configPath, timeSource, token string
+	extraArguments                            []string
 	// process is nil before the first start.
 	process *process.Process
 }
@@ -45,8 +46,10 @@ func (n *node) getLogPath() string { return filepath.Join(filepath.Dir(n.configP
 func (n *node) startProcess() (err error) {
 	n.process, err = process.Start(process.Command{
 		// The catch-up is measured in full, which a start from a checkpoint would skip.
-		Arguments: []string{n.executable, "node", "--config", n.configPath, "--time-source", n.timeSource, "--catch-up-limit", "0"},
-		LogPath:   n.getLogPath(), HandleCrash: func(*os.ProcessState) {}, // the next request reports it
+		Arguments: append(
+			[]string{n.executable, "node", "--config", n.configPath, "--time-source", n.timeSource, "--catch-up-limit", "0"},
+			n.extraArguments...),
+		LogPath: n.getLogPath(), HandleCrash: func(*os.ProcessState) {}, // the next request reports it
 	})
 	return err
 }

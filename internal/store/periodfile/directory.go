@@ -5,6 +5,7 @@
 //	GROUP/TIME-ID_FIRST-END.export     GROUP is FIRST / the group size, and TIME is the first link's stamp
 //	GROUP/TIME-ID.rN_FIRST-END.export  revision N of that file or of a part of it, with earlier release times
 //	GROUP/ID_FIRST-END.lost            an empty file for links that a recovery has declared lost
+//	GROUP/NAME@DIRECTORY               a reference to a file of an earlier store
 //	GROUP/.index/NAME.idx              a cache of the offsets of that file's segments
 //	superseded/NAME.ID                 files that were damaged or duplicates, lacked release times, or are of a discarded delivery order
 //
@@ -124,19 +125,23 @@ func (d *Directory) listFiles(ordinal uint64) (files []File, err error) {
 	}
 	for _, name := range names {
 		file := File{Name: name}
-		_, numbers, _ := strings.Cut(name, "_")
+		ownName, _, _ := strings.Cut(name, referenceSeparator)
+		_, numbers, _ := strings.Cut(ownName, "_")
 		_, _ = fmt.Sscanf(numbers, "%d-%d", &file.First, &file.End) // The comparison rejects other names.
 		if file.First < file.End && (numbers == file.formatNumbers()+exportExtension || numbers == file.formatNumbers()+lossExtension) {
 			files = append(files, file)
 		}
 	}
-	slices.SortFunc(files, func(first, second File) int {
-		return cmp.Or(
-			cmp.Compare(first.First, second.First), cmp.Compare(second.GetRevision(), first.GetRevision()),
-			cmp.Compare(first.Name, second.Name),
-		)
-	})
-	return files, err
+	files, referenceError := d.removeDanglingReferences(files)
+	slices.SortFunc(files, compareFiles)
+	return files, cmp.Or(err, referenceError)
+}
+
+func compareFiles(first, second File) int {
+	return cmp.Or(
+		cmp.Compare(first.First, second.First), cmp.Compare(second.GetRevision(), first.GetRevision()),
+		cmp.Compare(first.Name, second.Name),
+	)
 }
 
 // FindFile returns the file that has ordinal, or the gap around it within its group.
@@ -206,5 +211,5 @@ func (d *Directory) DescribeFile(file File) string {
 	if file.Name == "" {
 		return "archive file " + d.getGroupPath(file.First, fmt.Sprintf("*_%012d-*.export", file.First))
 	}
-	return "archive file " + d.getGroupPath(file.First, file.Name)
+	return "archive file " + d.getFilePath(file)
 }

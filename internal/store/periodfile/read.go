@@ -78,7 +78,7 @@ func (d *Directory) loadSegment(file File, ordinal uint64) (*Segment, error) {
 	if err != nil {
 		return nil, err
 	}
-	input, err := d.fs.Open(d.getGroupPath(file.First, file.Name))
+	input, err := d.fs.Open(d.getFilePath(file))
 	if err != nil {
 		return nil, err
 	}
@@ -106,7 +106,7 @@ func (d *Directory) rebuildIndex(file File) (index *evidence.ArchiveIndex, err e
 	if file.Name == "" {
 		return nil, ErrMissing
 	}
-	err = d.readFromDisk(d.getGroupPath(file.First, file.Name), func(input io.Reader) error {
+	err = d.readFromDisk(d.getFilePath(file), func(input io.Reader) error {
 		index, err = d.roster.IndexArchive(input)
 		return err
 	})
@@ -114,7 +114,7 @@ func (d *Directory) rebuildIndex(file File) (index *evidence.ArchiveIndex, err e
 		return nil, err
 	}
 	// An index that is torn or missing is rebuilt again.
-	_ = d.fs.MkdirAll(d.getGroupPath(file.First, indexDirectoryName), 0o700)
+	_ = disk.CreateDirectory(d.fs, d.getGroupPath(file.First, indexDirectoryName)) // A reference may rely on its parents.
 	if output, err := d.fs.Create(d.getIndexPath(file)); err == nil {
 		_, _ = output.Write(index.Encode())
 		output.Close()
@@ -135,7 +135,7 @@ func (d *Directory) readFromDisk(path string, read func(io.Reader) error) error 
 
 // MeasureFile returns the size of file in bytes.
 func (d *Directory) MeasureFile(file File) (int64, error) {
-	info, err := d.fs.Stat(d.getGroupPath(file.First, file.Name))
+	info, err := d.fs.Stat(d.getFilePath(file))
 	if err != nil {
 		return 0, err
 	}

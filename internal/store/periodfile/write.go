@@ -111,7 +111,7 @@ func (d *Directory) VerifyFile(ctx context.Context, file File) error {
 	if file.IsLoss() {
 		return nil
 	}
-	return d.verifyExport(ctx, d.getGroupPath(file.First, file.Name))
+	return d.verifyExport(ctx, d.getFilePath(file))
 }
 
 func (d *Directory) installFile(path string, file File, existing []File) error {

@@ -1,0 +1,209 @@
+package store
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"runtime"
+	"slices"
+	"sync"
+
+	"github.com/hillcrest-clearing/quorate/evidence"
+	"github.com/hillcrest-clearing/quorate/internal/store/periodfile"
+)
+
+// A store that replaces a lost one adopts the period files of its predecessors in the Retention's directory. The ordinal of a
+// link is the sum of all heights before it, so a file fits wherever its links extend the heads, whichever store has written it.
+// The store takes the file's order, derives the rows and the index, and refers to the file instead of writing another.
+
+// maxAdoptedFileCount bounds the files that are verified at once, each with about 70 MB of memory and two cores.
+const maxAdoptedFileCount = 8
+
+// Adoption is the parameters of AdoptFiles.
+type Adoption struct {
+	// Ends is nil, or has each sender's last link that the store may take. A zero digest matches every link.
+	Ends []evidence.Position
+	// Now decides only whether the Retention keeps the links of a file in the data directory too.
+	Now evidence.Time
+	// IsOnBranch reports whether links, which are verified, are on the group's chains. A discarded branch has certificates too.
+	IsOnBranch func(ctx context.Context, links []evidence.Delivery) bool
+	// Fetch supplies the links between two files, if there are Ends. Otherwise the adoption ends at the first gap.
+	Fetch FetchFunc
+}
+
+// adopter is one call of AdoptFiles.
+type adopter struct {
+	Adoption
+	store  *Store
+	writer *writer
+	files  *periodfile.Directory
+}
+
+// AdoptOlderFiles is AdoptFiles for the links below the base. It precedes each FetchOlderLinks, on the same goroutine.
+func (s *Store) AdoptOlderFiles(ctx context.Context, adoption Adoption) (hasAdvanced bool, err error) {
+	older := s.older.Load()
+	if older == nil || s.omitsOlderLinks {
+		return false, nil
+	}
+	adoption.Ends = nil
+	for _, length := range older.parent.base.lengths {
+		adoption.Ends = append(adoption.Ends, evidence.Position{Height: length.Height})
+	}
+	isOnBranch := adoption.IsOnBranch
+	adoption.IsOnBranch = func(ctx context.Context, links []evidence.Delivery) bool {
+		return !slices.ContainsFunc(links, func(link evidence.Delivery) bool {
+			sender := link.Ready.Sender
+			return link.Ready.Height == adoption.Ends[sender].Height && s.checkSuccessor(&older.backfill, sender, link.GetHead()) != nil
+		}) && isOnBranch(ctx, links)
+	}
+	if hasAdvanced, err = older.AdoptFiles(ctx, adoption); hasAdvanced {
+		older.backfill.heads = nil
+	}
+	return hasAdvanced, err
+}
+
+// AdoptFiles adds the links of the next few files of earlier stores, or writes a file for the links that precede the next one.
+// Call it until it neither advances nor fails, while no engine uses the store. It does nothing once the store has a link that no
+// period file has. It trusts nothing in a file that an auditor would not verify, and ignores a file that fails.
+func (s *Store) AdoptFiles(ctx context.Context, adoption Adoption) (hasAdvanced bool, err error) {
+	writer, err := s.getWriter()
+	if err != nil || writer.archive.periodFiles == nil {
+		return false, nil //nolint:nilerr // Stats.WriteError reports it.
+	}
+	d, current := &adopter{Adoption: adoption, store: s, writer: writer, files: writer.archive.periodFiles}, writer.archive.getProgress()
+	if current.copiedCount != current.linkCount || current.base.linkCount > 0 || s.retention.hasRefusedOwnFile.Load() {
+		return false, nil
+	}
+	candidates := d.listCandidates(current.linkCount)
+	switch {
+	case len(candidates) > 0 && candidates[0].First == current.linkCount:
+		err = d.adoptFiles(ctx, candidates)
+	case len(candidates) > 0 && d.Ends != nil && d.Fetch != nil:
+		err = d.fillGap(ctx, &current, candidates[0])
+	default:
+		return false, nil
+	}
+	return err == nil, err
+}
+
+// listCandidates returns the files from the ordinal first on that may fit. The store's own come first, since fillGap writes those.
+func (d *adopter) listCandidates(first uint64) []periodfile.File {
+	end := uint64(math.MaxUint64)
+	if d.Ends != nil {
+		end = 0
+		for _, position := range d.Ends {
+			end += position.Height
+		}
+	}
+	for first < end {
+		files := d.files.ListSiblingFiles(first)
+		if len(files) == 0 {
+			break
+		}
+		files = append(d.files.ListLaterFiles(first), files...)
+		slices.SortStableFunc(files, func(left, right periodfile.File) int { return cmp.Compare(left.First, right.First) })
+		groupEnd := d.files.ComputeGroupEnd(files[0].First)
+		if files = slices.DeleteFunc(files, func(file periodfile.File) bool {
+			_, isRefused := d.store.retention.refusedFiles.Load(file)
+			return isRefused || file.End > min(end, groupEnd)
+		}); len(files) > 0 {
+			return files
+		}
+		first = groupEnd
+	}
+	return nil
+}
+
+// refuseFile keeps this process from trying file again.
+func (d *adopter) refuseFile(file periodfile.File, cause error) {
+	d.store.retention.refusedFiles.Store(file, struct{}{})
+	if !file.IsReference() { // fillGap would write it again and again.
+		d.store.retention.hasRefusedOwnFile.Store(true)
+	}
+	d.store.logger.Warn("an archive file is not adopted: the node fetches its links", "file", d.files.DescribeFile(file), "cause", cause)
+}
+
+// adoptFiles adds candidates[0], which starts at the link count, and the files that continue it, up to one that it refuses.
+func (d *adopter) adoptFiles(ctx context.Context, candidates []periodfile.File) error {
+	s, a := d.store, d.writer.archive
+	s.retention.fileMutex.Lock()
+	defer s.retention.fileMutex.Unlock()
+	s.pauseCommits()
+	defer s.commitMutex.Unlock()
+	s.repairMutex.Lock() // A recovery would number its runs like those that are being written.
+	defer s.repairMutex.Unlock()
+	if s.writer.Load() != d.writer || a.getLinkCount() != candidates[0].First {
+		return errors.New("adopt archive files: the store has changed meanwhile")
+	}
+	s.openedState = nil
+	var batch []*adoptedFile
+	var workers sync.WaitGroup
+	for next := candidates[0].First; len(batch) < min(maxAdoptedFileCount, (runtime.GOMAXPROCS(0)+1)/2); {
+		index := slices.IndexFunc(candidates, func(file periodfile.File) bool { return file.First == next })
+		if index < 0 {
+			break
+		}
+		added := &adoptedFile{File: candidates[index]}
+		workers.Go(func() { added.failure = added.readLinks(ctx, a) })
+		batch, next = append(batch, added), added.End
+	}
+	workers.Wait()
+	var failure error
+	for isFitting := true; len(batch) > 0; batch = batch[1:] {
+		if isFitting = isFitting && failure == nil; isFitting {
+			isFitting, failure = d.adoptFile(ctx, batch[0])
+		}
+		if !isFitting && batch[0].run != nil && d.writer.getFailure() == nil { // After a failure, the manifest may name the run.
+			failure = errors.Join(failure, a.runFiles.DeleteRuns(batch[0].run))
+		}
+	}
+	return failure
+}
+
+// adoptFile adds file, or refuses it.
+func (d *adopter) adoptFile(ctx context.Context, file *adoptedFile) (isAdopted bool, err error) {
+	if file.failure != nil || ctx.Err() != nil {
+		return false, cmp.Or(ctx.Err(), file.failure)
+	}
+	if cause := cmp.Or(file.invalidity, d.checkChains(file)); cause != nil {
+		d.refuseFile(file.File, cause)
+		return false, nil
+	} else if !d.IsOnBranch(ctx, file.listLastLinks()) {
+		if ctx.Err() == nil {
+			d.refuseFile(file.File, errors.New("its links are not known to be on the group's branch"))
+		}
+		return false, ctx.Err()
+	}
+	if err := errors.Join(d.files.Create(), d.files.AddReference(file.File)); err != nil {
+		return false, fmt.Errorf("adopt %s: %w", d.files.DescribeFile(file.File), err)
+	}
+	current, age := d.writer.archive.getProgress(), d.store.retention.LocalDuration
+	hasLocalLinks := current.removed.linkCount < current.linkCount || len(current.cuts) > 0
+	if err := d.writer.appendFile(file, hasLocalLinks || age == 0 || d.Now < file.timeFloor.Add(age)); err != nil {
+		return false, err
+	}
+	d.store.timeFloor.Store(int64(d.writer.archive.getTimeFloor()))
+	d.store.deliveries.notifyWaiters()
+	d.store.logger.Debug("adopted an archive file", "file", d.files.DescribeFile(file.File))
+	return true, nil
+}
+
+// checkChains returns an error unless the links of file extend the heads, and stay within Ends.
+func (d *adopter) checkChains(file *adoptedFile) error {
+	for sender, first := range file.firstLinks {
+		last, name := file.lastLinks[sender], d.store.roster.Members[sender].Name
+		if !first.Extends(d.writer.heads[sender]) {
+			return fmt.Errorf("its link at height %d of %s does not extend this node's chain", first.Ready.Height, name)
+		} else if d.Ends == nil {
+			continue
+		}
+		end := d.Ends[sender]
+		isOther := last.Ready.Height == end.Height && end.Digest != evidence.Digest{} && last.Ready.Digest != end.Digest
+		if isOther || last.Ready.Height > end.Height {
+			return fmt.Errorf("its link at height %d of %s does not lead to the last one, at height %d", last.Ready.Height, name, end.Height)
+		}
+	}
+	return nil
+}

@@ -1,0 +1,110 @@
+package periodfile
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/hillcrest-clearing/quorate/evidence"
+	"github.com/hillcrest-clearing/quorate/internal/disk"
+)
+
+// A reference is an empty file NAME@DIRECTORY. It stands for the file NAME of the same group in a sibling directory, which an
+// earlier store of the epoch has written. Nothing is written there: a repair or a revision supersedes the reference.
+const referenceSeparator = "@"
+
+// IsReference reports whether the content of f is in a sibling directory.
+func (f File) IsReference() bool { return strings.Contains(f.Name, referenceSeparator) }
+
+// getFilePath returns the path that has the content of file.
+func (d *Directory) getFilePath(file File) string {
+	if name, siblingName, isReference := strings.Cut(file.Name, referenceSeparator); isReference {
+		return d.openSibling(siblingName).getGroupPath(file.First, name)
+	}
+	return d.getGroupPath(file.First, file.Name)
+}
+
+func (d *Directory) openSibling(name string) *Directory {
+	return NewDirectory(d.fs, filepath.Join(filepath.Dir(d.path), name), d.rosters, d.groupSize)
+}
+
+// removeDanglingReferences returns files, which are of one group, without the references whose files do not exist.
+func (d *Directory) removeDanglingReferences(files []File) (_ []File, failure error) {
+	listings := map[string][]string{}
+	return slices.DeleteFunc(files, func(file File) bool {
+		name, siblingName, isReference := strings.Cut(file.Name, referenceSeparator)
+		if _, isListed := listings[siblingName]; isReference && !isListed {
+			names, err := d.fs.List(d.openSibling(siblingName).getGroupPath(file.First))
+			if listings[siblingName] = names; !errors.Is(err, fs.ErrNotExist) {
+				failure = cmp.Or(failure, err)
+			}
+		}
+		return isReference && !slices.Contains(listings[siblingName], name)
+	}), failure
+}
+
+// ListSiblingFiles returns references to the files of the epoch's other directories that start at first or later: of each
+// directory, those of its lowest group that has one. They are in ascending order, the latest revision first.
+func (d *Directory) ListSiblingFiles(first uint64) (references []File) {
+	names, _ := d.fs.List(filepath.Dir(d.path)) // An unreadable directory shows no file.
+	for _, name := range names {
+		if !strings.HasPrefix(name, fmt.Sprint(NamePrefix, d.roster.Epoch, "-")) || strings.Contains(name, referenceSeparator) ||
+			name == filepath.Base(d.path) {
+			continue
+		}
+		for _, file := range d.openSibling(name).ListLaterFiles(first) {
+			references = append(references, File{Span: file.Span, Name: file.Name + referenceSeparator + name})
+		}
+	}
+	slices.SortFunc(references, compareFiles)
+	return references
+}
+
+// ListLaterFiles returns the files with links that start at first or later, of the lowest group that has one. It omits references.
+func (d *Directory) ListLaterFiles(first uint64) []File {
+	names, _ := d.fs.List(d.path) // An unreadable directory shows no file.
+	slices.Sort(names)
+	for _, name := range names {
+		group, err := strconv.ParseUint(name, 10, 64)
+		if err != nil || group < first/d.groupSize {
+			continue
+		}
+		files, _ := d.listFiles(group * d.groupSize)
+		if files = slices.DeleteFunc(files, func(file File) bool {
+			return file.First < first || file.End > d.ComputeGroupEnd(file.First) || file.First/d.groupSize != group ||
+				file.IsLoss() || file.IsReference()
+		}); len(files) > 0 {
+			return files
+		}
+	}
+	return nil
+}
+
+// AddReference durably makes file a file of d, if it is a result of ListSiblingFiles.
+func (d *Directory) AddReference(file File) error {
+	if !file.IsReference() {
+		return nil
+	} else if err := disk.CreateDirectory(d.fs, d.getGroupPath(file.First)); err != nil {
+		return err
+	}
+	created, err := d.fs.Create(d.getGroupPath(file.First, file.Name))
+	if err != nil {
+		return err
+	}
+	return errors.Join(created.Close(), disk.SyncDirectory(d.fs, d.getGroupPath(file.First)))
+}
+
+// VerifyConcurrently is VerifyFile on all cores.
+func (d *Directory) VerifyConcurrently(ctx context.Context, file File) error {
+	return d.readFromDisk(d.getFilePath(file), func(input io.Reader) error {
+		_, err := d.rosters.VerifyExport(input, func(*evidence.Roster, *evidence.ExportedBulletin) error { return ctx.Err() })
+		return err
+	})
+}
