@@ -66,7 +66,7 @@ func TestPeersVouchOnlyForLinksThatWereConfirmedWhileTheyStayedConnected(t *test
 		}
 		count := len(f.prover.RemoveOtherBranches(t.Context(), f.epoch, test.fetched, nil))
 		if count != test.expectedCount || count > 0 && f.entryCount > 0 {
-			t.Errorf("%s: %d links remain after %d reads, expected %d, and only without a read", name, count, f.entryCount, test.expectedCount)
+			t.Errorf("%s: %d links remain after %d reads, expected %d without a read", name, count, f.entryCount, test.expectedCount)
 		}
 	}
 }
