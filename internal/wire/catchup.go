@@ -97,14 +97,12 @@ const (
 	PurposePush Purpose = iota
 	// PurposeCatchUp asks for one reply.
 	PurposeCatchUp
-	// PurposeRepair asks for delivered links whose local copy is damaged.
-	PurposeRepair
 )
 
 func readPurpose(reader *codec.Reader, minimum Purpose) Purpose {
 	purpose := Purpose(reader.ReadUint8())
-	if purpose < minimum || purpose > PurposeRepair {
-		reader.Failf("purpose is %d, expected %d to %d", purpose, minimum, PurposeRepair)
+	if purpose < minimum || purpose > PurposeCatchUp {
+		reader.Failf("purpose is %d, expected %d to %d", purpose, minimum, PurposeCatchUp)
 	}
 	return purpose
 }

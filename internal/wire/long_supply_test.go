@@ -18,7 +18,7 @@ func TestLongSupplyMayExceedTheLinkCountOfAMessage(t *testing.T) {
 		links, heads[0] = append(links, evidence.Delivery{Link: link}), link.GetHead()
 	}
 	links[MaxSupplyLinkCount].Certificate = group.Confirm(now, links[MaxSupplyLinkCount].Ready)
-	encoding := Append(nil, &Supply{Purpose: PurposeRepair, Deliveries: links})
+	encoding := Append(nil, &Supply{Purpose: PurposeCatchUp, Deliveries: links})
 	if supply, err := DecodeLongSupply(group.Roster, encoding); err != nil || !slices.Equal(Append(nil, supply), encoding) {
 		t.Errorf("error is %v, expected the same supply", err)
 	}

@@ -49,7 +49,7 @@ func TestNoChangedBitPassesAsSigned(t *testing.T) {
 		buildSubmit(f.opening.Subject, f.batch),
 		&wire.Submit{Locks: f.locks},
 		&wire.Certificate{Certificate: f.delivery.Certificate},
-		&wire.Supply{Purpose: wire.PurposeRepair, HasMore: true, Deliveries: []evidence.Delivery{f.delivery}},
+		&wire.Supply{Purpose: wire.PurposeCatchUp, HasMore: true, Deliveries: []evidence.Delivery{f.delivery}},
 	} {
 		if err := verifier.Prepare(message).Run(); err != nil {
 			t.Fatal(err)

@@ -45,7 +45,7 @@ func (q *fetchQueue) addFetch(peer int, fetch *wire.Fetch) {
 // raiseHeights removes the links up to deliveredHeights from peer's waiting catch-up.
 func (q *fetchQueue) raiseHeights(peer int, deliveredHeights []uint64) {
 	index := q.findFetch(peer)
-	if index < 0 || q.waiting[index].Fetch.Purpose != wire.PurposeCatchUp {
+	if index < 0 {
 		return
 	}
 	raised := *q.waiting[index].Fetch

@@ -101,16 +101,14 @@ func TestFetchWaitsForTheMeasurementAndFastLinksHaveNoLimit(t *testing.T) {
 	roletest.RequireEqual(t, "size shift", reads[0].Fetch.SizeShift, 0)
 }
 
-func TestWaitingCatchUpOmitsAnnouncedLinksAndARepairDoesNot(t *testing.T) {
-	for purpose, expectedHeight := range map[wire.Purpose]uint64{wire.PurposeCatchUp: 40, wire.PurposeRepair: 10} {
-		s := newSlowSupplier(t, 7)
-		s.sendFetch(2)
-		s.TakeReads()
-		s.HandleFetch(1, &wire.Fetch{Purpose: purpose, Heights: buildHeights(s.Fixture, 10)})
-		s.HandleAnnouncement(1, &wire.Heads{Heights: buildHeights(s.Fixture, 40)})
-		s.RunTicks(time.Second, s.Tick)
-		roletest.RequireElements(t, "heights", s.TakeReads()[0].Fetch.Heights, buildHeights(s.Fixture, expectedHeight)...)
-	}
+func TestWaitingFetchOmitsAnnouncedLinks(t *testing.T) {
+	s := newSlowSupplier(t, 7)
+	s.sendFetch(2)
+	s.TakeReads()
+	s.sendFetch(1)
+	s.HandleAnnouncement(1, &wire.Heads{Heights: buildHeights(s.Fixture, 40)})
+	s.RunTicks(time.Second, s.Tick)
+	roletest.RequireElements(t, "heights", s.TakeReads()[0].Fetch.Heights, buildHeights(s.Fixture, 40)...)
 }
 
 func TestFirstFetchWaitsWhileTheLinksAreSuspect(t *testing.T) {

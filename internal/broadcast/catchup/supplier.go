@@ -142,9 +142,7 @@ func (s *Supplier) serveFetch(read Read) {
 		s.supplyCertified(read.Peer, read.Fetch)
 		return
 	}
-	if read.Fetch.Purpose == wire.PurposeCatchUp {
-		s.pushLocks(read.Peer, read.Fetch)
-	}
+	s.pushLocks(read.Peer, read.Fetch)
 	s.hasWaitingFetch[read.Peer] = true
 	s.queue.chargeBytes(read.Peer, getSizeLimit(read.Fetch))
 	s.writes.RunAfterSync(func() {

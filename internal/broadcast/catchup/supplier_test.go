@@ -113,11 +113,9 @@ func TestLocksArePushedBesideACatchUpReplyFromTheDisk(t *testing.T) {
 	hidden := f.BuildOpeningLink(roletest.Other, 1, nil)
 	chains.delivered[roletest.Sender], chains.certified[roletest.Other] = 1, f.CertifyChain(hidden)
 	chains.certified[roletest.Sender] = f.CertifyChain(f.BuildOpeningLinks(roletest.Sender, nil, 2)[1])
-	supplier.HandleFetch(roletest.Relay, &wire.Fetch{Purpose: wire.PurposeRepair, Heights: buildHeights(f, 0)})
-	roletest.RequireSent[*wire.Supply](f, 0)
 	supplier.HandleFetch(roletest.Relay, &wire.Fetch{Purpose: wire.PurposeCatchUp, Heights: buildHeights(f, 0)})
 	push := roletest.RequireSent[*wire.Supply](f, 1)[0].Message
 	roletest.RequireEqual(t, "purpose", push.Purpose, wire.PurposePush)
 	roletest.RequireLinks(t, "locks", push.Locks, hidden)
-	roletest.RequireEqual(t, "read count", len(supplier.TakeReads()), 2)
+	roletest.RequireEqual(t, "read count", len(supplier.TakeReads()), 1)
 }
