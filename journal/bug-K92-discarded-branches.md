@@ -23,7 +23,8 @@ A signature shows that a link or checkpoint existed. Only a digest shows that it
 | Ignore expired echo certificates among locks too | A rejoin needs them. Such a lock can get the node's vote, but no quorum: that includes an honest voter of the group's confirmation, which has delivered its link or locked it in a later round. |
 | Refuse an export whose start is not connected | An exporter that has skipped those opening entries could give no file at all. |
 
-**Cost,** by calculation. Each such reply waits for one more round trip, in which every peer reads one link of each sender in it: up to 3,660 reads in a group of 61, and a million at 1,000.
+**Cost.** Each such reply waits for one more round trip. Every peer first read one link of each sender in it, which overloaded a group of 61 ([K180](bug-K180-refusals-during-catch-up.md)).
+Now `f+1` peers are asked first, and they read nothing for links that were confirmed while they stayed connected.
 A closed epoch with retired keys paid that already. A reply that ends at a trusted link costs no message, and a node that only lags catches up as before: a rollback of a quorum disconnects every node.
 A node that has fetched true links also refuses their sender, for as long as a left-out member's certificate contradicts them and nothing proves them.
 

@@ -48,6 +48,8 @@ type source struct {
 	rate float64
 	// hasFailed is true if the last Fetch that has ended brought no requested link.
 	hasFailed bool
+	// hasSupplied is true once a reply has brought one.
+	hasSupplied bool
 	// share estimates the peer's budget for this member, beyond which the peer delays its reply.
 	share ratelimit.Bucket
 }
@@ -264,7 +266,7 @@ func (f *Fetcher) sendFetch(peer int) {
 
 // HandleSupply applies the links of supply. It reports whether supply was the reply to a Fetch, and advanced a chain.
 func (f *Fetcher) HandleSupply(peer int, supply *wire.Supply) bool {
-	links := slices.Concat(supply.Deliveries, supply.Locks)
+	links, previousHeights := slices.Concat(supply.Deliveries, supply.Locks), listHeights(f.chains, len(f.sources), true)
 	hasAdvanced, source, now := f.absorbLinks(links), &f.sources[peer], f.member.Now.Counter
 	if supply.Purpose != wire.PurposeCatchUp || source.heights == nil {
 		return false
@@ -276,11 +278,12 @@ func (f *Fetcher) HandleSupply(peer int, supply *wire.Supply) bool {
 	source.heights, source.isFetching = nil, false
 	size, hasRequestedLink := f.measureReply(links, heights)
 	source.hasFailed = !hasRequestedLink && !hasAdvanced
+	source.hasSupplied = source.hasSupplied || !source.hasFailed
 	source.rate = float64(size) / max(now-source.fetchedAt, time.Millisecond).Seconds()
 	source.share.Charge(now, ratelimit.ComputeCost(size*int64(min(len(f.sources), MaxShareCount)), SupplyBytesPerSecond))
-	if size > 0 {
-		f.timer.recordReply(size, source.rate)
-	}
+	// A peer can pad a late reply with all that has been delivered since the Fetch.
+	newSize, _ := f.measureReply(links, previousHeights)
+	f.timer.recordReply(newSize, source.rate)
 	if f.replySize.unansweredCount = 0; hasAdvanced {
 		f.replySize.RecordReply(now-source.fetchedAt, f.getUsualLag(), f.member.Timing.MinTimeout)
 		if f.bulkUntil = 0; supply.HasMore {
@@ -319,13 +322,13 @@ func (f *Fetcher) measureReply(links []evidence.Delivery, heights []uint64) (siz
 }
 
 // isCommonlyClaimed reports whether more than f claims include height of sender, and fewer unreached ones omit it.
-// A claim stays unchanged while it is fetchable, so it includes a finite number of links. A peer whose reply is missing
-// does not count, so a slow reply is useful only if an honest peer could have been asked instead.
+// A claim stays unchanged while it is fetchable, so it includes a finite number of links. A peer whose first reply is missing
+// does not count, so a slow reply is useful only if an honest peer has replied too, or could have been asked.
 func (f *Fetcher) isCommonlyClaimed(sender int, height uint64) bool {
 	includingCount, omittingCount := 0, 0
 	for peer := range f.sources {
 		switch source := &f.sources[peer]; {
-		case source.heights != nil:
+		case source.heights != nil && !source.hasSupplied:
 		case sender < len(source.claim.Heights) && source.claim.Heights[sender] >= height:
 			includingCount++
 		case source.isAhead:

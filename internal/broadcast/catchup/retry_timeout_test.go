@@ -103,3 +103,17 @@ func TestPeerWithAHigherRateIsPreferredWithinItsShare(t *testing.T) {
 	roletest.RequireElements(t, "peers", peers, peers[0], peers[0], peers[0], peers[3], peers[3])
 	roletest.RequireEqual(t, "whether a fourth reply exceeds the share", peers[3] != peers[0], true)
 }
+
+func TestLateReplyWithManyDeliveredLinksDoesNotRaiseTheTimeout(t *testing.T) {
+	f := newLargeFetcher(t)
+	f.claim(firstFaultyPeer, falseHeight)
+	f.requireFetches(time.Minute, 1)
+	f.claimFromPeers(60)
+	var links []evidence.Delivery
+	for range 8 {
+		f.delivered[roletest.Sender]++
+		links = append(links, buildDelivery(roletest.Sender, f.delivered[roletest.Sender], wire.MaxSupplyBytes))
+	}
+	f.supplyLinks(firstFaultyPeer, links...)
+	roletest.RequireBetween(t, "retry timeout", f.timer.computeTimeout(), 0, f.Member.Timing.MinTimeout)
+}

@@ -15,14 +15,16 @@ type retryTimer struct {
 	member *local.Member
 	// rate is in bytes a second, and 0 before the first reply. It halves with each late Fetch, so that it can follow a slower downlink.
 	rate float64
-	// size rises at once to that of a reply, and falls gradually.
+	// size rises at once to that of the new links of a reply, and falls gradually.
 	size float64
 	// backoff doubles with each late Fetch, and lasts until a reply has shown a rate.
 	backoff time.Duration
 }
 
 func (t *retryTimer) recordReply(size int64, rate float64) {
-	t.rate, t.size = max(t.rate, rate), max(float64(size), t.size+(float64(size)-t.size)/8)
+	if t.rate = max(t.rate, rate); size > 0 {
+		t.size = max(float64(size), t.size+(float64(size)-t.size)/8)
+	}
 }
 
 // computeTimeout allows a third of the maximal lag for the delays that the size does not explain, such as the peers' syncs.
