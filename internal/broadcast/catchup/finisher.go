@@ -100,7 +100,7 @@ func (f *Finisher) Tick() {
 // getDueTimes returns nextAt and steadyAt of timer. On a busy host, drawAttempt replaces their random part and their backoff.
 func (f *Finisher) getDueTimes(timer *finishTimer) (dueAt, steadyDueAt time.Duration) {
 	dueAt, steadyDueAt = timer.nextAt, timer.steadyAt
-	if f.member.Now.IsHostBusy {
+	if f.member.IsBusy() {
 		dueAt, steadyDueAt = timer.startedAt+f.getBaseDelay(), timer.startedAt+f.getSteadyDelay()
 	}
 	// On slow links no wait shows that the relay ignores a link, unless it is idle or has served a later one. Later attempts send links.
@@ -115,7 +115,7 @@ func (f *Finisher) getDueTimes(timer *finishTimer) (dueAt, steadyDueAt time.Dura
 // sends a certificate directly to each peer, and with links of n senders the first of n timers expires at all members together.
 func (f *Finisher) drawAttempt() bool {
 	member := f.member
-	if !member.Now.IsHostBusy {
+	if !member.IsBusy() {
 		return true
 	}
 	meanInterval := time.Duration(len(f.timers)) * member.RelayTimeout
@@ -131,7 +131,7 @@ func (f *Finisher) startAttempt(dueSenders []int) {
 	f.relayLinks(oldest)
 	for _, sender := range dueSenders {
 		// Busy hosts make too few attempts to serve the faulty senders one at a time.
-		if f.member.Now.IsHostBusy && sender != oldest {
+		if f.member.IsBusy() && sender != oldest {
 			f.relay.QueueLinkConfirmation(sender, f.timers[sender].height)
 		}
 	}
@@ -154,7 +154,8 @@ func (f *Finisher) getBaseDelay() time.Duration { return 8 * f.member.RelayTimeo
 func (f *Finisher) getSteadyDelay() time.Duration {
 	delay := ComputeMaxLag(f.member.Roster) / 8
 	if !f.hasSlowLinks {
-		delay = max(delay, f.member.RelayTimeout/2)
+		// The relay needs two cycles, each of which can have several waits of a busy host.
+		delay = max(delay, f.member.RelayTimeout/2, 2*f.member.CycleTime+6*f.member.Load.GetHostDelay())
 	}
 	return min(f.getBaseDelay(), delay)
 }

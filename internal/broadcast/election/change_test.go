@@ -97,7 +97,7 @@ func TestFastTermsDoNotLowerTheAllowanceBelowTwiceTheFloor(t *testing.T) {
 func TestTwoLongCyclesInARowEndNoTerm(t *testing.T) {
 	e := startElection(t)
 	e.runCycles(10, fastCycle)
-	e.runCycles(2, e.monitor.getLimit()*9/10)
+	e.runCycles(2, e.monitor.getStallLimit()*9/10)
 	e.requireRequest(false)
 }
 
@@ -142,7 +142,7 @@ func TestCycleWithinItsLimitCausesNoReportOfOmission(t *testing.T) {
 	e.runCycles(20, cycle)
 	e.RecordStep(true)
 	e.runCycles(cyclesPerStep, cycle)
-	e.runCycles(1, e.monitor.getLimit()+cycle/2)
+	e.runCycles(1, e.monitor.getStallLimit()+cycle/2)
 	e.RecordStep(false)
 	e.requireRequest(false)
 }

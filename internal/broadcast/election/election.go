@@ -147,10 +147,7 @@ func (e *Election) RecordStep(isWaiting bool) {
 func (e *Election) RecordLocalTime(localTime time.Duration) { e.monitor.localTime = localTime }
 
 // ExcusePause notes that this member did not run for length.
-func (e *Election) ExcusePause(length time.Duration) {
-	e.monitor.longestPause = max(e.monitor.longestPause, min(length, e.member.Timing.AnswerWindow/32))
-	e.monitor.excusePause(length)
-}
+func (e *Election) ExcusePause(length time.Duration) { e.monitor.excusePause(length) }
 
 // GetDeadline returns when Update is next due.
 func (e *Election) GetDeadline() time.Duration {
@@ -177,7 +174,7 @@ func (e *Election) Tick() {
 	if e.relays.Current == e.member.Self && e.member.SpreadTime == 0 && e.monitor.hasLongCycle() {
 		e.prober.requireResult()
 	}
-	if e.member.Now.IsRoundOverdue && e.monitor.estimateChangeTime() > e.member.Timing.MinTimeout {
+	if e.member.Now.IsRoundOverdue && e.monitor.getProcessorLimit() > e.member.Timing.MinTimeout {
 		// A congested relay pauses for the round, and a change on these hosts would delay that further.
 		e.monitor.excusePause(e.member.Timing.TickInterval)
 	}

@@ -247,7 +247,7 @@ func TestRelayIsKept(t *testing.T) {
 		},
 		"after rare long cycles": func(e *testedElection) {
 			for range 20 {
-				e.runCycles(1, e.Member.RelayTimeout/2)
+				e.runCycles(1, e.monitor.getStallLimit())
 				e.runCycles(100, fastCycle)
 			}
 		},

@@ -13,11 +13,12 @@ const (
 	floorFactor, tolerancePercent, referenceCount = 2, 125, 4
 	// The references hold only for a similar load, so they end after maxIdleTime without a cycle.
 	maxIdleTime = time.Second
+	// waitsPerCycle is the number of this member's longest waits for a processor and for its disk that one cycle may contain.
+	waitsPerCycle = 3
 	// cyclesPerStep bounds the number of cycles from an entry's submission to its certificate.
 	cyclesPerStep = 3
 	// A new relay works off its predecessor's backlog. Its first warmUpCycleCount cycles may each take one limit longer.
 	warmUpCycleCount = 4
-	pauseTickCount   = 128
 )
 
 // wait sums the time by which successive waits exceed their allowance. Shorter waits repay it.
@@ -33,6 +34,13 @@ func (w *wait) finish(now, allowance time.Duration) time.Duration {
 	length := now - w.startedAt
 	w.startedAt, w.excess = local.Never, max(0, w.excess+length-allowance)
 	return length
+}
+
+// excuse removes up to length from the running wait.
+func (w *wait) excuse(now, length time.Duration) {
+	if w.isRunning() {
+		w.startedAt = min(w.startedAt+length, now)
+	}
 }
 
 // computeDeadline returns when the running wait passes maxLength, or the excess passes maxExcess.
@@ -51,7 +59,7 @@ type monitor struct {
 	cycle, step wait
 	// cycleSum and cycleCount are those of the current term, after its warm-up.
 	cycleSum, cycleCount time.Duration
-	// lastCycleAt is when the last cycle ended, and lastLongCycleAt the last that took over twice MinTimeout.
+	// lastCycleAt is when the last cycle ended, and lastLongCycleAt the last long one.
 	lastCycleAt, lastLongCycleAt time.Duration
 	// longCycleLength is the length of the cycle that ended at lastLongCycleAt.
 	longCycleLength time.Duration
@@ -59,8 +67,6 @@ type monitor struct {
 	references [referenceCount]time.Duration
 	// localTime is the recent time that this member takes to verify a block and to sync.
 	localTime time.Duration
-	// longestPause is the longest time for which this member has recently waited for a processor. It fades over pauseTickCount ticks.
-	longestPause time.Duration
 	// warmUpCount is the number of cycles for which the relay still counts as new.
 	warmUpCount int
 	// hasSentBlock is true once the relay has sent a block in this term.
@@ -74,7 +80,7 @@ func newMonitor(member *local.Member) monitor {
 // getFloor returns the part of a cycle for which no relay is to blame. A vote waits until
 // the earliest bound of trusted time has passed a stamp that covers the latest bounds, so a wide interval delays it.
 func (m *monitor) getFloor() time.Duration {
-	floor := 2*m.member.Now.RoundTrip + m.localTime + max(m.member.SpreadTime, m.member.Load.LinkDelay)
+	floor := 2*m.member.Now.RoundTrip + m.localTime + max(m.member.SpreadTime, min(m.member.Load.GetBlockDelay(), m.member.Timing.MinSpreadTime))
 	if limits := m.member.Roster.Limits; m.member.Now.HasTime {
 		floor += min(max(0, m.member.Now.Time.GetWidth()-limits.StampWindow/2), limits.BlockLifetime)
 	}
@@ -86,7 +92,9 @@ func (m *monitor) getAllowance() time.Duration {
 	// One term may be a liar's, which can be slow, or the fastest if the liars vote in no other.
 	means := m.references
 	slices.Sort(means[:])
-	return m.applyBackoff(max(floorFactor*m.getFloor(), m.member.Load.GetHostDelay(), means[(referenceCount-1)/2]*tolerancePercent/100))
+	// The relay waits for a processor twice, and so does the block on its way to a vote.
+	hostDelay := 4*m.member.Load.ProcessorDelay + m.member.Load.SyncTime
+	return m.applyBackoff(max(floorFactor*m.getFloor(), hostDelay, means[(referenceCount-1)/2]*tolerancePercent/100))
 }
 
 func (m *monitor) applyBackoff(base time.Duration) time.Duration {
@@ -98,16 +106,32 @@ func (m *monitor) mayBeBeaten() bool {
 	return m.cycleCount >= 100 && m.cycleSum/m.cycleCount > m.getFloor()*tolerancePercent/100
 }
 
-// getLimit returns the time by which one cycle may exceed the usual one.
-func (m *monitor) getLimit() time.Duration {
-	return max(m.applyBackoff(m.member.Timing.MinTimeout/2), m.getAllowance(), 3*m.member.Load.GetHostDelay(), m.estimateChangeTime())
+// getStallLimit returns the time by which one cycle may exceed the usual one.
+func (m *monitor) getStallLimit() time.Duration {
+	return max(m.applyBackoff(m.member.Timing.MinTimeout/4), m.getAllowance(), m.getHostLimit())
 }
 
-// estimateChangeTime returns the delay that a change of relay causes on hosts as busy as this one, where a
-// change that does not help causes the next. It takes up to 2n messages at each member, which is negligible in a small group.
-func (m *monitor) estimateChangeTime() time.Duration {
-	const membersPerStep, pausesPerStep, maxStepTime = 100, 4, 500 * time.Millisecond
-	return time.Duration(m.member.Roster.GetMemberCount()/membersPerStep) * min(pausesPerStep*m.longestPause, maxStepTime)
+// getLimit is getStallLimit for the waits that span several cycles, or a change of relay.
+func (m *monitor) getLimit() time.Duration {
+	return max(m.applyBackoff(m.member.Timing.MinTimeout/2), m.getStallLimit())
+}
+
+// getProcessorLimit returns the stall that processors as busy as this member's explain. The longer they make work wait, the larger the
+// blocks are, and the more waits each takes. A needless change causes the next, and takes up to 2n messages at each member.
+func (m *monitor) getProcessorLimit() time.Duration {
+	const delayPerWait, maxWaitCount, membersPerWait = 2 * time.Millisecond, 16, 25
+	delay := m.member.Load.ProcessorDelay
+	waitCount := max(min(max(waitsPerCycle, delay/delayPerWait), maxWaitCount), time.Duration(m.member.Roster.GetMemberCount()/membersPerWait))
+	return min(waitCount*delay, m.member.Roster.Limits.BlockLifetime/2)
+}
+
+func (m *monitor) getHostLimit() time.Duration {
+	return m.getProcessorLimit() + waitsPerCycle*m.member.Load.SyncTime
+}
+
+// getLongCycleTime returns the length from which a cycle suggests slow links.
+func (m *monitor) getLongCycleTime() time.Duration {
+	return max(2*m.member.Timing.MinTimeout, m.getHostLimit())
 }
 
 // getMaxExcess returns the sum of excesses at which the relay has failed. One long cycle leaves half of it.
@@ -128,7 +152,7 @@ func (m *monitor) getCycleAllowance() time.Duration {
 
 // getUsualCycle returns the length of the recent cycles, whatever their allowance.
 func (m *monitor) getUsualCycle() time.Duration {
-	return max(m.member.CycleTime, m.getFloor()<<m.member.BackoffCount)
+	return max(m.member.CycleTime, m.getFloor()<<m.member.BackoffCount, m.member.Load.GetHostDelay())
 }
 
 func (m *monitor) getStepAllowance() time.Duration {
@@ -137,16 +161,21 @@ func (m *monitor) getStepAllowance() time.Duration {
 
 // getCycleDeadline also bounds a single cycle by the usual one, so a relay that stops fails sooner than one that is slow at times.
 func (m *monitor) getCycleDeadline() time.Duration {
-	return m.cycle.computeDeadline(m.getCycleAllowance(), m.getUsualCycle()+m.getWarmUpTime()+m.getLimit(), m.getMaxExcess())
+	return m.cycle.computeDeadline(m.getCycleAllowance(), m.getUsualCycle()+m.getWarmUpTime()+m.getStallLimit(), m.getMaxExcess())
 }
 
+// getStepDeadline counts cycles: a long one adds only the usual length to the step, since all members judge the rest.
 func (m *monitor) getStepDeadline() time.Duration {
-	return m.step.computeDeadline(m.getStepAllowance(), local.Never, m.getMaxExcess())
+	deadline := m.step.computeDeadline(m.getStepAllowance(), local.Never, m.getMaxExcess())
+	if m.cycle.isRunning() && deadline > m.cycle.startedAt+m.getUsualCycle() {
+		return max(deadline, m.getCycleDeadline())
+	}
+	return deadline
 }
 
-// hasLongCycle reports whether a cycle of over twice MinTimeout is running or has just ended.
+// hasLongCycle reports whether a long cycle is running or has just ended.
 func (m *monitor) hasLongCycle() bool {
-	return m.hasRecentLongCycle() || m.member.Now.Counter-2*m.member.Timing.MinTimeout > m.cycle.startedAt
+	return m.hasRecentLongCycle() || m.member.Now.Counter-m.getLongCycleTime() > m.cycle.startedAt
 }
 
 func (m *monitor) hasRecentLongCycle() bool {
@@ -172,7 +201,8 @@ func (m *monitor) finishCycle() {
 		return
 	}
 	length := m.cycle.finish(m.lastCycleAt, m.getCycleAllowance())
-	if length > 2*m.member.Timing.MinTimeout {
+	m.step.excuse(m.lastCycleAt, max(0, length-m.getUsualCycle()))
+	if length > m.getLongCycleTime() {
 		m.lastLongCycleAt, m.longCycleLength = m.lastCycleAt, length
 	}
 	m.member.CycleTime = local.Smooth(m.member.CycleTime, min(length, 2*m.getAllowance()))
@@ -191,11 +221,8 @@ func (m *monitor) finishStep() {
 
 // excusePause removes a time in which this member did not run from its waits.
 func (m *monitor) excusePause(length time.Duration) {
-	for _, running := range [...]*wait{&m.cycle, &m.step} {
-		if running.isRunning() {
-			running.startedAt = min(running.startedAt+length, m.member.Now.Counter)
-		}
-	}
+	m.cycle.excuse(m.member.Now.Counter, length)
+	m.step.excuse(m.member.Now.Counter, length)
 }
 
 // finishTerm turns the term's cycles into a reference, and starts the next term without excess.
@@ -214,7 +241,6 @@ func (m *monitor) finishTerm() (wasFruitless bool) {
 
 func (m *monitor) expireMeasurements() {
 	m.member.PeakCycleTime = m.getPeakCycle()
-	m.longestPause -= m.longestPause / pauseTickCount
 	if !m.cycle.isRunning() && m.member.Now.Counter-m.lastCycleAt > maxIdleTime {
 		clear(m.references[:])
 		m.cycleSum, m.cycleCount, m.cycle.excess = 0, 0, 0

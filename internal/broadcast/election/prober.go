@@ -49,7 +49,7 @@ func (p *prober) sendProbe() {
 		p.firstSentAt = p.sentAt
 	}
 	if len(p.pending) == 0 && member.SpreadTime == 0 {
-		member.ProbingUntil = p.sentAt + member.Timing.AnswerWindow/4
+		member.ProbingUntil = p.sentAt + member.Timing.AnswerWindow/4 + 4*member.Load.ProcessorDelay
 		if member.IsReachablePeer(p.lastPeer) {
 			member.Send(p.lastPeer, messages[0])
 			member.Send(p.lastPeer, messages[1])

@@ -189,7 +189,7 @@ func (m *Member) UpdateTimeLapse() {
 
 // IsYieldingToRound reports whether this member postpones the work that it would cause at all peers. Busy hosts
 // may share their processors, of which a round's opener gets too little to finish in time unless the others are idle.
-func (m *Member) IsYieldingToRound() bool { return m.Now.IsHostBusy && m.Now.IsRoundOverdue }
+func (m *Member) IsYieldingToRound() bool { return m.IsBusy() && m.Now.IsRoundOverdue }
 
 // IsRecovering reports whether a member of a large group has just been without trusted time. The relay or its voters may regain
 // theirs a round later, so a delay shows no fault. If all members reacted to it, their n² messages would cause the next lapse.

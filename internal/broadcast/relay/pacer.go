@@ -29,10 +29,10 @@ type pacer struct {
 	blockRate ratelimit.Bucket
 	// quorumTime is the recent time from a block to its q-th vote.
 	quorumTime time.Duration
-	byteLimit  int64
-	// observedBytes is the size of the last block of another group relay.
-	observedBytes int64
-	// congestedUntil follows the last block that was slow to gather votes.
+	// diskTime is the longest recent part of it that followed the block's arrival, and that busy processors do not explain.
+	diskTime  time.Duration
+	byteLimit int64
+	// congestedUntil follows the last block that was slow to reach the voters.
 	congestedUntil time.Duration
 	// sideRelayUntil is indexed by member.
 	sideRelayUntil []time.Duration
@@ -40,13 +40,13 @@ type pacer struct {
 
 // startTerm sizes the first block by the predecessor's.
 func (p *pacer) startTerm() {
-	p.byteLimit = min(max(initialBlockBytes, 2*p.observedBytes), p.getMaxLimit())
+	p.byteLimit = min(max(initialBlockBytes, 2*p.member.Load.BlockBytes), p.getMaxLimit())
 	p.quorumTime = p.member.CycleTime
 	p.waitForSubmissions()
 }
 
 func (p *pacer) getMaxLimit() int64 {
-	return maxBlockBytes * int64(min(max(1, p.member.Roster.GetMemberCount()/membersPerStep), maxStepCount))
+	return min(maxBlockBytes*int64(max(p.member.Roster.GetMemberCount(), membersPerStep))/membersPerStep, maxStepCount*maxBlockBytes)
 }
 
 func (p *pacer) waitForSubmissions() {
@@ -58,7 +58,7 @@ func (p *pacer) recordBlock() {
 	p.blockRate.Charge(p.lastBlockAt, p.member.Timing.MinCycleTime)
 }
 
-// getCongestionDelay returns the time to a quorum of votes, without their syncs, above which a relay counts as congested.
+// getCongestionDelay returns the transfer time of a block above which a relay counts as congested.
 func (p *pacer) getCongestionDelay() time.Duration {
 	return 2*p.member.Distance + p.member.Timing.AnswerWindow/16 + 2*p.member.Timing.SizeDelay
 }
@@ -68,7 +68,9 @@ func (p *pacer) getCongestionDelay() time.Duration {
 func (p *pacer) recordQuorumTime(elapsed, transferTime time.Duration, size int64) {
 	member := p.member
 	p.quorumTime = local.Smooth(p.quorumTime, min(elapsed, 4*max(p.quorumTime, member.Timing.TickInterval)))
-	if transferTime = min(elapsed, transferTime); max(transferTime, elapsed-2*member.Load.SyncTime) > p.getCongestionDelay() {
+	transferTime = min(elapsed, transferTime)
+	p.diskTime = max(elapsed-transferTime-4*member.Load.ProcessorDelay, p.diskTime-p.diskTime/8)
+	if transferTime > p.getCongestionDelay() {
 		p.congestedUntil = member.Now.Counter + member.Timing.AnswerWindow
 	}
 	targetTime := member.Timing.AnswerWindow / 8
@@ -106,9 +108,9 @@ func (p *pacer) computeBlockTime(inFlight []*tally, queuedBytes int64, isGroupRe
 		// The last block gets its votes or expires first, and sizes the next.
 		return local.Never
 	}
-	if diskTime := 2 * member.Load.SyncTime; isGroupRelay && !isCongested && now-inFlight[0].sentAt < p.getCongestionDelay()+diskTime {
+	if isGroupRelay && !isCongested && now-inFlight[0].sentAt < p.getCongestionDelay()+p.diskTime {
 		// One sync serves all blocks that have arrived, so a slow disk admits more of them.
-		maxCount := min(maxFullBlockCount+int(diskTime/p.getCongestionDelay()), maxDistantBlockCount)
+		maxCount := min(maxFullBlockCount+int(p.diskTime/p.getCongestionDelay()), maxDistantBlockCount)
 		if len(inFlight) < maxCount && queuedBytes >= max(p.byteLimit, maxBlockBytes/2) {
 			return earliest
 		}

@@ -175,7 +175,7 @@ func (r *Relay) ObserveBlock(block *wire.Block, isFromGroupRelay bool) {
 		r.pacer.sideRelayUntil[block.Header.Relay] = r.member.Now.Counter + sideRelayTime
 		return
 	}
-	r.pacer.observedBytes = estimateBlockSize(block)
+	r.member.Load.RecordBlock(estimateBlockSize(block))
 	r.recordObservedBlock(block)
 }
 
@@ -333,7 +333,9 @@ func (r *Relay) sendBlock() *wire.Block {
 	block.Locks, block.Previous, r.unsent = builder.locks, r.unsent, nil
 	member.Send(local.AllPeers, block)
 	r.BlockCount++
-	r.pacer.recordBlock()
+	if r.pacer.recordBlock(); r.isGroupRelay {
+		member.Load.RecordBlock(estimateBlockSize(block))
+	}
 	r.arrivals.recordBlock(block, estimateBlockSize(block))
 	isOptional := func(sender int) bool { return r.ports.IsExposed(sender) || r.queue.isRepeating(sender) }
 	r.tallies = append(r.tallies, newTally(member, block, isOptional))

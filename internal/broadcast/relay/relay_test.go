@@ -567,7 +567,11 @@ func TestCongestedRelayWaitsForAnOverdueTimeRound(t *testing.T) {
 	r.submit(batches[0])
 	block := r.takeBlock()
 	r.AdvanceTime(r.Limits.BlockLifetime / 4)
-	r.certify(block)
+	for member := range r.GetQuorumSize() {
+		r.voteAt(r.GetTime(), block, member)
+	}
+	r.runFor(r.Limits.BlockLifetime / 8)
+	r.verifyCertificate()
 	r.submit(batches[1])
 	r.requireNoBlock(r.Limits.BlockLifetime / 4)
 	r.Member.Now.IsRoundOverdue = false

@@ -1,6 +1,7 @@
 package sender
 
 import (
+	"math"
 	"time"
 
 	"github.com/hillcrest-clearing/quorate/evidence"
@@ -17,6 +18,8 @@ const (
 	// maxTargetSize lets a signed batch, which no relay can split, fit a block after the bandwidth
 	// has dropped. chain.MaxBatchCount such batches fill the default window.
 	maxTargetSize = 64 << 10
+	// maxBatchFactor bounds the growth of batches on busy hosts, where their number would otherwise limit the rate.
+	maxBatchFactor = 4
 	// A sender signs no small batch while maxWaitingBatchCount wait for an echo certificate. It would reach no earlier block.
 	maxWaitingBatchCount = 4
 	// allowedCycleCount is about twice the number of cycles from a proposal to its delivery.
@@ -78,17 +81,17 @@ func (w *window) computeLimits(incarnation uint64, proposals []*proposal) Window
 		w.bytes = min(w.bytes, max(groupBytes/int64(roster.GetMemberCount()), minWindowBytes))
 	}
 	if w.countWaitingBatches(proposals) >= maxWaitingBatchCount && now-proposals[len(proposals)-1].proposedAt < maxGrowthTime {
-		limits.MinSize = chain.BulkBatchSize
+		limits.MinSize = int(w.stretchSize(chain.BulkBatchSize, maxBatchFactor))
 	}
 	// A batch takes at most half of the window, so its phases can overlap, and waits while the free part is not worth its overhead.
-	flightBytes, limit := sumFlightBytes(proposals), w.getLimit()
+	flightBytes, limit := sumFlightBytes(proposals), w.stretchSize(w.bytes, math.MaxInt16)
 	if len(proposals) == chain.MaxBatchCount || now < w.member.ProbingUntil || limit-flightBytes < min(limit/2, chain.BulkBatchSize) {
 		return limits
 	}
 	freeBytes := roster.Limits.WindowBytes - flightBytes + int64(len(proposals))*proposalOverhead
 	rateBytes := int64(w.byteRate.GetAvailable(now, chain.ComputeByteBurst(roster)).Seconds() * float64(roster.Limits.SenderBytesPerSecond))
 	limits.MaxSize = int(max(0, min(freeBytes, rateBytes, evidence.MaxPayloadSize)))
-	limits.TargetSize = min(limits.MaxSize, int(min(limit-flightBytes, limit/2, maxTargetSize)))
+	limits.TargetSize = min(limits.MaxSize, int(min(limit-flightBytes, limit/2, w.stretchSize(maxTargetSize, maxBatchFactor))))
 	return limits
 }
 
@@ -115,14 +118,14 @@ func (w *window) getTargetDelay() time.Duration {
 	return max(min(max(base, allowedCycleCount*w.member.CycleTime), maxFactor*base), base+w.getHostDelay())
 }
 
-// getHostDelay returns the part of the target delay that is due to busy hosts.
+// getHostDelay returns the part of the target delay that is due to busy hosts. A cycle can have two of their longest waits.
 func (w *window) getHostDelay() time.Duration {
 	return 2 * allowedCycleCount * w.member.Load.GetHostDelay()
 }
 
-// getLimit returns the window, stretched so that busy hosts do not lower its rate.
-func (w *window) getLimit() int64 {
-	return int64(float64(w.bytes) * max(1, float64(w.getHostDelay())/float64(w.member.Timing.AnswerWindow/4)))
+// stretchSize lengthens size in proportion to the delays of busy hosts, up to maxFactor, so that they do not lower the rate.
+func (w *window) stretchSize(size int64, maxFactor float64) int64 {
+	return int64(float64(size) * min(max(1, float64(w.getHostDelay())/float64(w.member.Timing.AnswerWindow/4)), maxFactor))
 }
 
 // tick halves the window while the oldest proposal is late. It keeps the window at or above an equal share of what the group
