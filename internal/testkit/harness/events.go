@@ -12,6 +12,7 @@ import (
 	"github.com/hillcrest-clearing/quorate/internal/localcluster"
 	"github.com/hillcrest-clearing/quorate/internal/testkit/harness/byzantine"
 	"github.com/hillcrest-clearing/quorate/internal/testkit/harness/history"
+	"github.com/hillcrest-clearing/quorate/internal/testkit/harness/process"
 	"github.com/hillcrest-clearing/quorate/internal/testkit/harness/scenario"
 	"github.com/hillcrest-clearing/quorate/internal/testkit/harness/timeline"
 	"github.com/hillcrest-clearing/quorate/internal/wait"
@@ -137,6 +138,15 @@ func (r *runner) applyEvent(ctx context.Context, event *scenario.Event) (err err
 	})
 	if event.Action == scenario.RestoreGroup {
 		if err := r.startGeneration(targets); err != nil {
+			return err
+		}
+	}
+	if event.Action == scenario.Pin || event.Action == scenario.Repair && r.plan.HasAction(scenario.Pin) {
+		coreCount := 0
+		for member := range r.members {
+			coreCount = max(coreCount, r.state.GetFaults(member).GetCoreCount())
+		}
+		if err := process.PinThreads(os.Getpid(), coreCount); err != nil {
 			return err
 		}
 	}

@@ -142,6 +142,11 @@ func (m *member) enforceFaults(faults scenario.Faults) error {
 			return err
 		}
 	}
+	if m.runner.plan.HasAction(scenario.Pin) {
+		if err := process.PinThreads(m.process.Load().GetID(), faults.GetCoreCount()); err != nil {
+			return err
+		}
+	}
 	shouldPause := faults.Has(scenario.Pause, scenario.Freeze)
 	if !shouldPause || !m.isPaused.Load() {
 		m.injectFaults(m.convertFaults(faults))
@@ -186,6 +191,9 @@ func (m *member) convertFaults(faults scenario.Faults) faultnode.Faults {
 	}
 	if event := faults[scenario.Counter]; event != nil {
 		injected.CounterDriftPPM = event.DriftPPM
+	}
+	if event := faults[scenario.SlowSync]; event != nil {
+		injected.MaxSyncDelayMicroseconds = event.Delay.Microseconds()
 	}
 	return injected
 }

@@ -129,7 +129,8 @@ func requireSameRelease(binary string) error {
 
 // hasHostFaults reports whether the scenario injects faults into the nodes' counters or file systems.
 func (r *runner) hasHostFaults() bool {
-	return r.plan.HasAction(scenario.PowerLoss, scenario.Freeze, scenario.Counter, scenario.FillDisk, scenario.FailSync, scenario.StallSync)
+	return r.plan.HasAction(scenario.PowerLoss, scenario.Freeze, scenario.Counter, scenario.FillDisk, scenario.FailSync,
+		scenario.StallSync, scenario.SlowSync)
 }
 
 // hasControlChannel reports whether the scenario injects faults inside the node processes. Any member may turn Byzantine.

@@ -10,6 +10,7 @@ import (
 	"os"
 	"sync"
 	"syscall"
+	"time"
 
 	"github.com/go-json-experiment/json"
 	"golang.org/x/sys/unix"
@@ -23,6 +24,8 @@ type Faults struct {
 	IsCounterFrozen bool
 	IsDiskFull      bool
 	IsSyncStalled   bool
+	// MaxSyncDelayMicroseconds bounds the random delay of each sync.
+	MaxSyncDelayMicroseconds int64
 	// ShouldFailSync makes the next sync of written data fail and lose that data.
 	ShouldFailSync bool
 	// ShouldCutPower reverts all unsynced writes and kills the process.
@@ -138,6 +141,7 @@ func (i *Injector) applyFaults(text []byte) (faults Faults, err error) {
 	} else {
 		i.Counter.SetRate(1 + faults.CounterDriftPPM/1e6)
 	}
+	i.FS.SetMaxSyncDelay(time.Duration(faults.MaxSyncDelayMicroseconds) * time.Microsecond)
 	i.FS.SetFull(faults.IsDiskFull)
 	if faults.ShouldFailSync {
 		i.FS.FailNextSync()

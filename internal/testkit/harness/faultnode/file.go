@@ -3,6 +3,7 @@ package faultnode
 import (
 	"errors"
 	"io"
+	"math/rand/v2"
 	"syscall"
 	"time"
 
@@ -52,6 +53,7 @@ func (f *file) SyncData() error { return f.syncWrites(f.File.SyncData) }
 
 // syncWrites confirms the writes that precede sync, and only if power lasts until it has returned.
 func (f *file) syncWrites(sync func() error) error {
+	time.Sleep(time.Duration(rand.Int64N(f.fs.maxSyncDelay.Load() + 1)))
 	for f.fs.isSyncStalled.Load() {
 		time.Sleep(time.Millisecond)
 	}

@@ -8,6 +8,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"syscall"
+	"time"
 
 	"github.com/hillcrest-clearing/quorate/internal/disk"
 )
@@ -17,6 +18,7 @@ import (
 type FS struct {
 	disk.FS
 	isFull, isSyncStalled, shouldFailSync atomic.Bool
+	maxSyncDelay                          atomic.Int64
 	// markerDirectory gets a marker for each injected error, unless it is empty.
 	markerDirectory string
 	// power is held for reading by every read, write and sync, and for writing once power is cut.
@@ -37,6 +39,9 @@ func (f *FS) SetFull(isFull bool) { f.isFull.Store(isFull) }
 
 // SetSyncStalled makes every sync wait until the stall ends.
 func (f *FS) SetSyncStalled(isStalled bool) { f.isSyncStalled.Store(isStalled) }
+
+// SetMaxSyncDelay makes every sync wait for a random time of up to maxDelay.
+func (f *FS) SetMaxSyncDelay(maxDelay time.Duration) { f.maxSyncDelay.Store(int64(maxDelay)) }
 
 // FailNextSync makes the next sync of written data revert it and fail with EIO.
 func (f *FS) FailNextSync() { f.shouldFailSync.Store(true) }

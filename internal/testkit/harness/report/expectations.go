@@ -60,13 +60,19 @@ func (b *builder) checkAvailability() {
 }
 
 func (b *builder) checkLimits() {
-	expect := b.plan.Expect
+	expect, p99 := b.plan.Expect, b.Load.Latency.P99
+	if expect.MaxP99From.Duration > 0 {
+		p99 = 0
+		for _, second := range b.Load.Timeline[min(int(expect.MaxP99From.Seconds()), len(b.Load.Timeline)):] {
+			p99 = max(p99, second.Latency.P99)
+		}
+	}
 	for _, limit := range []struct {
 		name     string
 		measured load.Latency
 		limit    scenario.Duration
 	}{
-		{"max_p99", b.Load.Latency.P99, expect.MaxP99},
+		{"max_p99", p99, expect.MaxP99},
 		{"max_stall", b.Load.LongestStall, expect.MaxStall},
 		{"catch_up_within", b.CatchUp.Max, expect.CatchUpWithin},
 	} {

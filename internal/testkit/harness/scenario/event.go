@@ -33,6 +33,8 @@ const (
 	FillDisk        Action = "fill_disk"
 	FailSync        Action = "fail_sync"
 	StallSync       Action = "stall_sync"
+	SlowSync        Action = "slow_sync"
+	Pin             Action = "pin"
 	External        Action = "external"
 	Throttle        Action = "throttle"
 	Byzantine       Action = "byzantine"
@@ -49,7 +51,7 @@ const (
 var actions = []Action{
 	Kill, PowerLoss, Wipe, Backup, Restore, Corrupt, Pause, Freeze, Partition, Slow,
 	StallSubscriber, Twin, Source, Counter, FillDisk, FailSync, StallSync, External, Throttle, Byzantine, Reveal, Restart, Repair,
-	ChangeRoster, RestoreGroup, WaitForRecovery, DamageFile, Upgrade, StartStandby, PromoteStandby, Desk,
+	ChangeRoster, RestoreGroup, WaitForRecovery, DamageFile, Upgrade, StartStandby, PromoteStandby, Desk, SlowSync, Pin,
 }
 
 // maxCorrectDriftPPM is the max_drift_ppm of a test cluster.
@@ -96,13 +98,15 @@ type Event struct {
 	Behavior string `toml:"behavior,omitempty"`
 	// Percent is the share of the time in which Throttle stops its targets.
 	Percent int `toml:"percent,omitempty"`
+	// Cores is the number of processors to which Pin restricts its targets and the harness together.
+	Cores int `toml:"cores,omitempty"`
 	// Fault limits Repair to the fault of one action.
 	Fault Action `toml:"fault,omitempty"`
 	// File is a glob for Corrupt, relative to the data directory. The default is every file.
 	File string `toml:"file,omitempty"`
 	// Direction limits Partition to the targets' "inbound" or "outbound" traffic.
 	Direction string `toml:"direction,omitempty"`
-	// Delay is added by Slow to each direction between a target and any other member.
+	// Delay is added by Slow to each direction between a target and any other member. SlowSync adds up to Delay to each sync.
 	Delay Duration `toml:"delay"`
 	// BytesPerSecond is the limit of Slow on what each target sends, and on what it receives.
 	BytesPerSecond int `toml:"bytes_per_second,omitempty"`
@@ -140,7 +144,7 @@ type SourceFault struct {
 // IsImpairing reports whether the fault of e takes its targets out of the load and the measurement.
 func (e *Event) IsImpairing() bool {
 	switch e.Action {
-	case Source, StallSubscriber, Throttle:
+	case Source, StallSubscriber, Throttle, SlowSync, Pin:
 		return false
 	case Slow:
 		return e.Faulty

@@ -84,6 +84,8 @@ type Expectations struct {
 	CatchUpWithin Duration `toml:"catch_up_within"`
 	MaxP99        Duration `toml:"max_p99"`
 	MaxStall      Duration `toml:"max_stall"`
+	// MaxP99From, unless it is 0, applies MaxP99 to each second from then on, and not to the whole load.
+	MaxP99From Duration `toml:"max_p99_from"`
 	// MaxBacklogGrowth is in bulletins a second.
 	MaxBacklogGrowth float64 `toml:"max_backlog_growth,omitempty"`
 	MaxRSSMiB        int64   `toml:"max_rss_mib,omitempty"`

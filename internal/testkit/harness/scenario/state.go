@@ -26,6 +26,14 @@ func (f Faults) IsImpairing() bool {
 	return slices.ContainsFunc(slices.Collect(maps.Values(f)), (*Event).IsImpairing)
 }
 
+// GetCoreCount returns the Cores of the Pin in force, or 0.
+func (f Faults) GetCoreCount() int {
+	if event := f[Pin]; event != nil {
+		return event.Cores
+	}
+	return 0
+}
+
 // VictimGroup is the name of the group that holds Role.Victims.
 const VictimGroup = "victims"
 

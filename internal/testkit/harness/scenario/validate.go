@@ -118,6 +118,10 @@ func (s *Scenario) validateEvent(event *Event, groups map[string]bool) error {
 		return errors.New("extended_probes is false, expected true with this action")
 	case event.Action == Throttle && (event.Percent < 1 || event.Percent > 99):
 		return fmt.Errorf("percent is %d, expected 1 to 99", event.Percent)
+	case event.Action == Pin && event.Cores < 1:
+		return fmt.Errorf("cores is %d, expected at least 1", event.Cores)
+	case event.Action == SlowSync && event.Delay.Duration <= 0:
+		return fmt.Errorf("delay is %s, expected a positive value", event.Delay)
 	case event.Fault != "" && (!slices.Contains(actions, event.Fault) || event.Fault.GetFault() == ""):
 		return fmt.Errorf("fault is %q, expected an action that leaves a fault", event.Fault)
 	case slices.ContainsFunc(event.Members, func(member int) bool { return member < 0 || member >= s.Nodes }):
