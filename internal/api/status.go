@@ -58,6 +58,12 @@ func handleLiveness(response http.ResponseWriter, _ *http.Request, _ *parameters
 }
 
 func (s *Server) handleReadiness(response http.ResponseWriter, request *http.Request, query *parameters) error {
+	// A refusal needs no confirmation, and 1,000 starting nodes would spend much of their processors on one for each probe.
+	if s.follower == nil {
+		if err := s.checkReadiness(s.getBackend().GetHealth()); err != nil {
+			return err
+		}
+	}
 	if err := s.checkReadiness(s.confirmHealth(request.Context())); err != nil {
 		return err
 	}

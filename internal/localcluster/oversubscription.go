@@ -12,7 +12,7 @@ import (
 const (
 	// A host is oversubscribed above both of these numbers. The timers of a smaller group are too short for the slack.
 	maxNodesPerCore, maxNodeCount = 4, 100
-	oversubscribedThreadCount     = "2"
+	oversubscribedThreadCount     = "1"
 	// The timer slack is a third of the time for which a node waits if each of the others on its core runs for a millisecond.
 	timerSlackPerNode = time.Millisecond / 3
 )

@@ -3,30 +3,27 @@ package transport
 import "math/rand/v2"
 
 // idleTracker lets an unused connection of a large group stay without heartbeats, which would be n² messages a period.
-// Each side acknowledges messages within acknowledgementTickCount ticks, so it expects input only after it has sent a message or a probe.
-// Its fields belong to the caller of checkLiveness, except for the transitions of messages.
+// A side expects input after a probe, or after a message that is no reply. It probes if such a message gets none, so a
+// request and its reply need no further packet. Its fields belong to the caller of checkLiveness, except for the transitions of messages.
 type idleTracker struct {
 	// messages is in progress while a message is read or handled.
 	messages activity
 	// If isInputExpected, the current read had lasted excusedTickCount ticks when that became so.
-	isInputExpected  bool
-	excusedTickCount int
+	isInputExpected, hasProbed bool
+	excusedTickCount           int
 	// probeTickCount is the length of a read at which the peer is probed, or 0 if it is not drawn yet.
 	probeTickCount int
-	// unacknowledgedTickCount is the number of ticks since the oldest unacknowledged message, or 0 without one.
+	// unacknowledgedTickCount is the number of consecutive ticks in which this side has received messages and sent none.
 	unacknowledgedTickCount int
 	// unusedTickCount is the number of whole ticks since a message was queued. Only small groups use it.
 	unusedTickCount int
 }
 
-// advanceAcknowledgement runs once a tick, and reports whether a heartbeat must acknowledge the received messages.
-// A message that this side sends in a later tick does so too, as does one heartbeat for a whole exchange.
+// advanceAcknowledgement runs once a tick, and reports whether a heartbeat must acknowledge the received messages,
+// because the peer's probe may be queued behind them.
 func (t *idleTracker) advanceAcknowledgement(hasSent bool) bool {
-	if hasSent {
+	if t.unacknowledgedTickCount++; !t.messages.takeActivity() || hasSent {
 		t.unacknowledgedTickCount = 0
-	}
-	if t.messages.takeActivity() || t.unacknowledgedTickCount > 0 {
-		t.unacknowledgedTickCount++
 	}
 	if t.unacknowledgedTickCount < acknowledgementTickCount {
 		return false
@@ -54,17 +51,19 @@ func (c *connection) maintainHeartbeats(readTickCount int) int {
 	}
 	if readTickCount == 0 || idle.probeTickCount == 0 {
 		// The random length keeps the connections that were last used together from probing together.
-		idle.isInputExpected, idle.probeTickCount = false, meanIdleTickCount/2+rand.N(meanIdleTickCount+1)
+		idle.isInputExpected, idle.hasProbed, idle.probeTickCount = false, false, meanIdleTickCount/2+rand.N(meanIdleTickCount+1)
 	}
 	isProbeDue := readTickCount >= idle.probeTickCount || c.peer.network.suspicionTickCount > 0 && readTickCount >= silentTickCount
-	if !idle.isInputExpected && readTickCount > 0 && (wasActive || isProbeDue) {
+	if !idle.isInputExpected && (isProbeDue || wasActive && readTickCount > replyTickCount) {
 		idle.isInputExpected, idle.excusedTickCount = true, readTickCount-1
-		if !wasActive {
-			c.sendProbe()
-		}
 	}
 	if !idle.isInputExpected {
 		return 0
 	}
-	return readTickCount - idle.excusedTickCount
+	expectedTickCount := readTickCount - idle.excusedTickCount
+	if !idle.hasProbed && (isProbeDue || expectedTickCount > acknowledgementTickCount) {
+		idle.hasProbed = true
+		c.sendProbe()
+	}
+	return expectedTickCount
 }

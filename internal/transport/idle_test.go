@@ -51,10 +51,10 @@ func TestMessagesOfASmallGroupReplaceItsHeartbeats(t *testing.T) {
 	}
 }
 
-func TestOneAcknowledgementCoversAnExchangeUnlessALaterMessageDoes(t *testing.T) {
+func TestOnlyContinuousInputWithoutOutputIsAcknowledged(t *testing.T) {
 	// Each character is a tick in which the connection receives, sends, does both or does neither.
 	for ticks, expected := range map[string][]int{
-		"r.......": {3}, "brr.....": {3}, "r.s.....": nil, "b.b.b.b.": nil, "b.b.....": {5}, "rrrrrrrr": {3, 7},
+		"r.......": nil, "brr.....": nil, "r.s.....": nil, "b.b.b.b.": nil, "rrbrrrr.": {6}, "rrrrrrrr": {3, 7},
 	} {
 		var (
 			idle           idleTracker
@@ -130,4 +130,24 @@ func TestReaderThatReleasesItsStackKeepsTheOrderAndNoticesTheEnd(t *testing.T) {
 	waitUntil(t, "all messages arrive in order", func() bool { return slices.EqualFunc(nodes[1].getMessages(0), expected, bytes.Equal) })
 	nodes[0].stop()
 	nodes[1].waitForLink(t, 0, false)
+}
+
+func TestOnlyAMessageThatIsNoReplyAndGetsNoneLeadsToAProbe(t *testing.T) {
+	// Each character is a tick in which the connection receives, sends, or does neither.
+	for ticks, expected := range map[string]uint32{
+		"r..s.r......": 0, "rs..........": 0, "r..s........": 1, "r..sssssssss": 1, "r..s....r..s....": 2,
+	} {
+		c := &connection{peer: &peer{network: &Network{limits: limits{meanIdleTickCount: neverIdleTickCount}}}, queue: sendQueue{hasWriter: true}}
+		readTickCount := 0
+		for _, event := range ticks {
+			if readTickCount++; event == 'r' {
+				readTickCount = 0
+			}
+			c.queue.wasActive = event == 's'
+			c.maintainHeartbeats(readTickCount)
+		}
+		if c.localView.probe != expected {
+			t.Errorf("%q has %d probes, expected %d", ticks, c.localView.probe, expected)
+		}
+	}
 }

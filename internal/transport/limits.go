@@ -29,8 +29,9 @@ const (
 	// In a small group, a heartbeat follows firstHeartbeatTickCount whole ticks without a message, and then every
 	// heartbeatTickCount. The first is longer than the period of a node's announcements, so those replace the heartbeats.
 	firstHeartbeatTickCount, heartbeatTickCount = 6, 4
-	// In a large group, a received message is acknowledged within acknowledgementTickCount ticks.
-	acknowledgementTickCount = 4
+	// In a large group, a message within replyTickCount whole ticks of input counts as a reply.
+	// Another one leads to a probe after acknowledgementTickCount ticks without input.
+	replyTickCount, acknowledgementTickCount = 1, 4
 	// A node reads heartbeatsPerTick heartbeats of one peer, after a burst of heartbeatBurst. An honest peer sends one or two.
 	heartbeatsPerTick, heartbeatBurst = 4, 64
 	// closeTickCount ticks without input close the connection.

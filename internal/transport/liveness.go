@@ -73,6 +73,9 @@ func (c *connection) handleHeartbeat(beat heartbeat) {
 	if delay := c.peer.chargeHeartbeat(); delay > 0 && !wait.ForDuration(c.lifetime, delay) {
 		return
 	}
+	if beat.hasDuplicateKey {
+		c.peer.network.hadDuplicateKeyReport.Store(true)
+	}
 	c.mutex.Lock()
 	previousRemote := c.remoteView
 	c.remoteView = beat

@@ -89,6 +89,8 @@ type Network struct {
 	settledSignal chan struct{}
 	// serviceState holds a ServiceState.
 	serviceState atomic.Uint32
+	// hadDuplicateKeyReport is true once any heartbeat has had hasDuplicateKey.
+	hadDuplicateKeyReport atomic.Bool
 	// suspicionTickCount is the number of ticks for which idle connections are probed early, because a peer has
 	// fallen silent: this node may be cut off from the others too. It belongs to the caller of checkLiveness.
 	suspicionTickCount int

@@ -53,6 +53,9 @@ func (n *Network) HasDuplicateKey() bool {
 
 // CountDuplicateKeyReports returns the number of peers that currently see two live processes with this member's key.
 func (n *Network) CountDuplicateKeyReports() int {
+	if !n.hadDuplicateKeyReport.Load() {
+		return 0
+	}
 	reportCount := 0
 	for _, peer := range n.peers {
 		if peer.reportsDuplicateKey() {
