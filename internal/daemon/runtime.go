@@ -36,6 +36,15 @@ func tuneRuntime(memberCount int) {
 	}
 }
 
+// addProcessors lifts maxThreadCount for work that is parallel. Calls must not overlap.
+func addProcessors() (restore func()) {
+	previousCount := runtime.GOMAXPROCS(0)
+	if os.Getenv("GOMAXPROCS") == "" {
+		runtime.SetDefaultGOMAXPROCS()
+	}
+	return func() { runtime.GOMAXPROCS(previousCount) }
+}
+
 // updateGCPercent runs again after each collection, until the live heap is large enough for targetPercent.
 func updateGCPercent(targetPercent int) {
 	live := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}

@@ -78,7 +78,7 @@ func (g *Gap) mayOverlap(period evidence.Interval) bool {
 // But a voter echoes it only in its epoch, once its opening entry is certified, and within WindowBytes sequences of a certified link.
 func (g *Gap) computeEarliest() evidence.Time {
 	p, member, earliest := g.part, g.part.FindMember(g.SenderIndex), evidence.Time(math.MinInt64)
-	limits, head := p.File.Roster.Limits, p.Store.GetHeads()[member]
+	limits, head := p.File.Roster.Limits, p.Store.GetHead(member)
 	raiseBound := func(precedingTime evidence.Time, isKnown bool) {
 		if isKnown {
 			earliest = max(earliest, precedingTime.Add(-limits.MaxStampWidth))

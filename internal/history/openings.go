@@ -19,7 +19,7 @@ func (h *History) GetOwnIncarnation() Incarnation {
 	part := h.GetLastPart()
 	last := Incarnation{Epoch: part.File.Roster.Epoch}
 	if part.self != store.NoMember {
-		last.Number = part.Store.GetHeads()[part.self].Incarnation
+		last.Number = part.Store.GetHead(part.self).Incarnation
 	}
 	return last
 }
@@ -40,7 +40,7 @@ func (h *History) MatchOwnOpenings(after Incarnation, isExpected func(*evidence.
 }
 
 func (p *Part) matchOwnOpenings(afterNumber uint64, isExpected func(*evidence.Opening) bool) bool {
-	head, reader := p.Store.GetHeads()[p.self], p.Store.NewLinkReader()
+	head, reader := p.Store.GetHead(p.self), p.Store.NewLinkReader()
 	if end := p.end.Load(); end != nil && head.Height < end.closing.Heads[p.self].Height {
 		return false
 	}

@@ -20,7 +20,6 @@ import (
 	"github.com/hillcrest-clearing/quorate/internal/idlookup"
 	"github.com/hillcrest-clearing/quorate/internal/releasetime"
 	"github.com/hillcrest-clearing/quorate/internal/store"
-	"github.com/hillcrest-clearing/quorate/internal/wait"
 	"github.com/hillcrest-clearing/quorate/internal/wire"
 )
 
@@ -72,6 +71,8 @@ type backfiller struct {
 	isAsked     []atomic.Bool
 	lastDenials []atomic.Pointer[denial]
 	replies     chan backfillReply
+	// denialSignal follows each change of lastDenials.
+	denialSignal chan struct{}
 	// turn holds the timeout while no fetch is in progress.
 	turn chan time.Duration
 	// replySize belongs to the fetch in progress.
@@ -100,6 +101,7 @@ func newBackfiller(node *Node) *backfiller {
 	created.longRuns = newRunFetcher(node)
 	created.skipped = newSkippedFinder(node)
 	created.lastDenials = make([]atomic.Pointer[denial], node.roster.GetMemberCount())
+	created.denialSignal = make(chan struct{}, 1)
 	created.turn <- minBackfillTimeout
 	return created
 }
@@ -250,7 +252,7 @@ func (b *backfiller) fetchCertifiedChains(
 	defer func() { b.turn <- timeout }()
 	fetch = &wire.Fetch{Purpose: wire.PurposeCatchUp, SizeShift: fetch.SizeShift, Heights: fetch.Heights}
 	var askedPeers []int
-	askedAt := map[int]time.Duration{}
+	askedAt, heightsDigest := map[int]time.Duration{}, hashHeights(fetch.Heights)
 	for delay, attemptCount := timeout, 0; attemptCount < maxFetchAttemptCount && ctx.Err() == nil; attemptCount++ {
 		startedAt := b.node.counter.Read()
 		peer, found := b.node.pickReachablePeer()
@@ -260,30 +262,38 @@ func (b *backfiller) fetchCertifiedChains(
 			b.replySize.RecordFetch()
 			b.node.send(peer, wire.Append(encodeBackfillPrefix(part), b.replySize.LimitFetch(fetch, *b.node.disperser.links.Load())))
 		}
-		if reply := b.waitForReply(ctx, delay, part, isNext); reply.links != nil {
+		hasDenied := func() bool { return found && b.lastDenials[peer].Load().deniesFetch(part, heightsDigest) }
+		if reply := b.waitForReply(ctx, delay, part, isNext, hasDenied); reply.links != nil {
 			// On a slow downlink the reply belongs to an earlier attempt.
 			replyTime := b.node.counter.Read() - cmp.Or(askedAt[reply.peer], startedAt)
 			b.replySize.RecordReply(replyTime, 0, replySizeTimeout)
 			// Only replies move the timeout, so that fetches which no peer can serve do not delay the others.
 			timeout = min(max(minBackfillTimeout, timeout/2, 2*replyTime, delay/2), maxBackfillTimeout)
 			return reply.links, nil
-		} else if found {
+		} else if found && !hasDenied() {
 			delay = min(delay+delay/4, maxBackfillTimeout)
 		}
 	}
 	return nil, cmp.Or(ctx.Err(), b.newUnsuppliedError(part, fetch.Heights, askedPeers))
 }
 
-// waitForReply returns no links after timeout.
+// waitForReply returns no links after timeout, or after a denial for which hasDenied holds.
 func (b *backfiller) waitForReply(
-	ctx context.Context, timeout time.Duration, part *history.Part, isNext func(evidence.Delivery) bool,
+	ctx context.Context, timeout time.Duration, part *history.Part, isNext func(evidence.Delivery) bool, hasDenied func() bool,
 ) backfillReply {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	for {
-		if reply, ok := wait.ForValue(ctx, b.replies); reply.part == part && slices.ContainsFunc(reply.links, isNext) {
-			return reply
-		} else if !ok {
+		select {
+		case reply := <-b.replies:
+			if reply.part == part && slices.ContainsFunc(reply.links, isNext) {
+				return reply
+			}
+		case <-b.denialSignal:
+			if hasDenied() {
+				return backfillReply{}
+			}
+		case <-ctx.Done():
 			return backfillReply{}
 		}
 	}

@@ -7,6 +7,7 @@ import (
 	"github.com/hillcrest-clearing/quorate/internal/codec"
 	"github.com/hillcrest-clearing/quorate/internal/history"
 	"github.com/hillcrest-clearing/quorate/internal/store"
+	"github.com/hillcrest-clearing/quorate/internal/wait"
 )
 
 // kindDenial is the content of a KindBackfill that answers a fetch of which the peer can supply no link:
@@ -19,6 +20,11 @@ type denial struct {
 	heightsDigest evidence.Digest
 	// hints has at most one element.
 	hints []store.GapHint
+}
+
+// deniesFetch is false if d is nil.
+func (d *denial) deniesFetch(part *history.Part, heightsDigest evidence.Digest) bool {
+	return d != nil && d.part == part && d.heightsDigest == heightsDigest
 }
 
 func hashHeights(heights []uint64) evidence.Digest {
@@ -45,6 +51,7 @@ func (b *backfiller) handleDenial(peer int, part *history.Part, content []byte) 
 		return err
 	}
 	b.lastDenials[peer].Store(received)
+	wait.SendSignal(b.denialSignal)
 	return nil
 }
 
@@ -52,7 +59,7 @@ func (b *backfiller) handleDenial(peer int, part *history.Part, content []byte) 
 func (b *backfiller) newUnsuppliedError(part *history.Part, heights []uint64, askedPeers []int) error {
 	unsupplied, heightsDigest := &store.UnsuppliedError{AskedPeers: askedPeers}, hashHeights(heights)
 	for _, peer := range askedPeers {
-		if last := b.lastDenials[peer].Swap(nil); last != nil && last.part == part && last.heightsDigest == heightsDigest {
+		if last := b.lastDenials[peer].Swap(nil); last.deniesFetch(part, heightsDigest) {
 			unsupplied.Hints, unsupplied.DenyingPeers = append(unsupplied.Hints, last.hints...), append(unsupplied.DenyingPeers, peer)
 		}
 	}

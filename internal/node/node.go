@@ -46,6 +46,8 @@ type Environment struct {
 	// WrapNetwork, if not nil, is placed between the node and its transport in each epoch. It gets that epoch's
 	// settings, the transport's send and the node's handle, and returns the functions to use instead.
 	WrapNetwork func(settings *config.Node, send SendFunc, handle HandleFunc) (SendFunc, HandleFunc)
+	// AddProcessors is that of store.Adoption.
+	AddProcessors func() (restore func())
 	// HandleOpen, if not nil, gets each opened Service before that runs.
 	HandleOpen func(*Service)
 }

@@ -43,7 +43,7 @@ func (n *Node) newRepairLoop() *repair.Loop {
 // newAdoption checks the links of a file as it would a peer's, once a quorum is there to compare them.
 func (n *Node) newAdoption(part *history.Part) store.Adoption {
 	return store.Adoption{
-		Now: evidence.Time(time.Now().UnixNano()),
+		Now: evidence.Time(time.Now().UnixNano()), AddProcessors: n.service.environment.AddProcessors,
 		IsOnBranch: func(ctx context.Context, links []evidence.Delivery) bool {
 			wait.ForCondition(ctx, minBackfillTimeout, func() bool { return n.GetHealth().HasQuorum })
 			retained := n.backfiller.removeOtherBranches(ctx, part, links)

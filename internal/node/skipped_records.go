@@ -26,7 +26,7 @@ type skippedSearch struct {
 
 func newSkippedSearch(ctx context.Context, part *history.Part, member int, sequence uint64) (*skippedSearch, error) {
 	height := part.Store.GetSkippedHeight(member)
-	if head := part.Store.GetHeads()[member]; head.Height == height {
+	if head := part.Store.GetHead(member); head.Height == height {
 		return &skippedSearch{sequence: sequence, next: head.Position, distance: 1}, nil
 	}
 	first, err := part.Store.NewLinkReader().ReadLink(ctx, member, height+1)

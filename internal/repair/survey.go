@@ -23,11 +23,13 @@ const answerTime = 250 * time.Millisecond
 type Query struct {
 	Part    *history.Part
 	Heights []uint64
+	// IsProbe lets a peer that knows of no hole in its store answer without a read.
+	IsProbe bool
 }
 
-// Append appends: epoch u64 | for each member of that epoch: height u64.
+// Append appends: epoch u64 | is probe u8 | for each member of that epoch: height u64.
 func (q Query) Append(buffer []byte) []byte {
-	return appendHeights(codec.AppendUint64(buffer, q.Part.File.Roster.Epoch), q.Heights)
+	return appendHeights(codec.AppendBool(codec.AppendUint64(buffer, q.Part.File.Roster.Epoch), q.IsProbe), q.Heights)
 }
 
 // ParseQuery reads the rest of reader as the encoding of a Query about one of parts, which start with epoch 1.
@@ -36,16 +38,21 @@ func ParseQuery(reader *codec.Reader, parts []*history.Part) (Query, error) {
 	if epoch == 0 || epoch > uint64(len(parts)) {
 		return Query{}, fmt.Errorf("possession query has epoch %d, expected 1 to %d", epoch, len(parts))
 	}
-	query := Query{Part: parts[epoch-1], Heights: readHeights(reader, parts[epoch-1].File.Roster.GetMemberCount())}
+	query := Query{Part: parts[epoch-1], IsProbe: reader.ReadBool()}
+	query.Heights = readHeights(reader, query.Part.File.Roster.GetMemberCount())
 	return query, reader.Finish()
 }
 
 // AppendAnswer appends the answer of q.Part's store. It offers no link of a sender for which isWithheld is true.
 func (q Query) AppendAnswer(buffer []byte, isWithheld func(sender int) bool) []byte {
 	deadline, lowestHeights := time.Now().Add(answerTime), slices.Repeat([]uint64{noHeight}, len(q.Heights))
+	heads, needsNoRead := q.Part.Store.GetHeads(), q.IsProbe && q.Part.Store.HasAllLinks()
 	for sender, height := range q.Heights {
-		if isWithheld(sender) {
+		if height >= heads[sender].Height || isWithheld(sender) {
 			continue
+		}
+		if needsNoRead {
+			lowestHeights[sender] = height + 1
 		} else if link, err := q.Part.Store.FindSuppliedLink(sender, height, deadline); err != nil {
 			lowestHeights[sender] = unknownHeight
 		} else if link != nil {
@@ -81,13 +88,13 @@ type survey struct {
 	isSearching bool
 }
 
-// surveyPeers asks peers at once for their links above heights.
+// surveyPeers asks peers at once for their links above heights. A query to only one is a probe.
 func (l *Loop) surveyPeers(ctx context.Context, e *epoch, heights []uint64, peers []int) survey {
 	result := survey{lowestHeights: slices.Repeat([]uint64{noHeight}, len(heights)), isUnknown: make([]bool, len(heights))}
 	if !asksForLinks(heights) {
 		return result
 	}
-	query, answers := Query{Part: e.Part, Heights: heights}.Append(nil), make([][]byte, len(peers))
+	query, answers := Query{Part: e.Part, Heights: heights, IsProbe: len(peers) == 1 && len(l.Peers) > 1}.Append(nil), make([][]byte, len(peers))
 	var queries sync.WaitGroup
 	for index, peer := range peers {
 		queries.Go(func() { answers[index] = l.AskPeer(ctx, peer, query) })

@@ -29,6 +29,8 @@ type Adoption struct {
 	Now evidence.Time
 	// IsOnBranch reports whether links, which are verified, are on the group's chains. A discarded branch has certificates too.
 	IsOnBranch func(ctx context.Context, links []evidence.Delivery) bool
+	// AddProcessors, if not nil, is called before files are verified, and its result afterwards.
+	AddProcessors func() (restore func())
 	// Fetch supplies the links between two files, if there are Ends. Otherwise the adoption ends at the first gap.
 	Fetch FetchFunc
 }
@@ -138,6 +140,9 @@ func (d *adopter) adoptFiles(ctx context.Context, candidates []periodfile.File) 
 		return errors.New("adopt archive files: the store has changed meanwhile")
 	}
 	s.openedState = nil
+	if d.AddProcessors != nil {
+		defer d.AddProcessors()()
+	}
 	var batch []*adoptedFile
 	var workers sync.WaitGroup
 	for next := candidates[0].First; len(batch) < min(maxAdoptedFileCount, (runtime.GOMAXPROCS(0)+1)/2); {

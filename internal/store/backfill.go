@@ -137,7 +137,7 @@ func (b *backfill) addLinks(
 
 // readParentLink returns sender's link at height, for an older store that has all skipped links of sender.
 func (e *environment) readParentLink(sender int, height uint64) (evidence.Delivery, error) {
-	if e.parent == nil || e.parent.store.GetHeads()[sender].Height < height {
+	if e.parent == nil || e.parent.store.GetHead(sender).Height < height {
 		return evidence.Delivery{}, fmt.Errorf("a peer's copy of the last link of %s has no certificate", e.roster.Members[sender].Name)
 	}
 	scan := deliveryScan{spans: []chainSpan{{sender: sender, nextHeight: height, lastHeight: height}}}

@@ -92,7 +92,10 @@ func (a *archive) getBaseHistory() uint64 {
 
 // IsEmpty reports whether the store has no delivered link.
 func (s *Store) IsEmpty() bool {
-	return !slices.ContainsFunc(s.GetHeads(), func(head evidence.Head) bool { return head.Height > 0 })
+	s.completeAppend()
+	s.archiveMutex.RLock()
+	defer s.archiveMutex.RUnlock()
+	return s.archive.getLinkCount() == 0
 }
 
 // StartAbove is Recover for an empty store, which atomically skips each sender's links up to its last one in skipped. The caller has
@@ -309,7 +312,7 @@ func (s *Stream) NeedsUnfetched() bool { return s.scan.checkAhead(s.store) != ni
 func (s *Store) GetSkippedHeight(sender int) uint64 {
 	s.archiveMutex.RLock()
 	defer s.archiveMutex.RUnlock()
-	skipped := s.archive.getProgress().base
+	skipped := s.archive.progress.base
 	return skipped.getLength(sender).Height
 }
 
@@ -317,5 +320,5 @@ func (s *Store) GetSkippedHeight(sender int) uint64 {
 func (s *Store) GetSkippedLatest() evidence.Time {
 	s.archiveMutex.RLock()
 	defer s.archiveMutex.RUnlock()
-	return s.archive.getProgress().base.latest
+	return s.archive.progress.base.latest
 }

@@ -87,7 +87,7 @@ func (s *Store) ListUnfetchedLinks() []evidence.Loss {
 		}
 		for sender, head := range a.getFetchedProgress().heads {
 			if holder := a.findOlderHolder(sender); holder != nil {
-				head = holder.GetHeads()[sender]
+				head = holder.GetHead(sender)
 			}
 			if skipped := a.progress.base.getLength(sender); a.skipLostLinks(sender, head.GetLength()).Height < skipped.Height {
 				missing = append(missing, evidence.Loss{

@@ -25,7 +25,7 @@ func (s *Store) removeOtherBranches(fetched []evidence.Delivery, fill *backfill,
 		case height <= head.Height || height > skipped.lengths[sender].Height:
 		case height == head.Height+1 && !link.Extends(head):
 			err = errOtherBranch
-		case link.Certificate == nil && height == s.GetHeads()[sender].Height:
+		case link.Certificate == nil && height == s.GetHead(sender).Height:
 			err = errors.New("it has no certificate, and this node has no link above it yet")
 		case height == skipped.lengths[sender].Height:
 			err = s.proveOlderHead(fill, sender, link.GetHead())
@@ -44,7 +44,7 @@ func (s *Store) checkSuccessor(fill *backfill, sender int, head evidence.Head) e
 	if proven, _ := fill.provenDigests.Load(sender); proven == head.Digest {
 		return nil
 	}
-	if own := s.GetHeads()[sender]; own.Position == head.Position {
+	if own := s.GetHead(sender); own.Position == head.Position {
 		return nil
 	} else if own.Height == head.Height {
 		return errOtherBranch
@@ -102,7 +102,7 @@ func (s *Store) HasProvenOlderChain(sender int) bool {
 	if older == nil || skippedHeight == 0 {
 		return skippedHeight == 0
 	}
-	head := older.GetHeads()[sender]
+	head := older.GetHead(sender)
 	if head.Height < skippedHeight && s.skipLostLinks(sender, head.GetLength()).Height >= skippedHeight {
 		return true // No link can connect head to the later ones.
 	}
@@ -128,7 +128,7 @@ func (s *Store) ListOlderHeads() []evidence.Head {
 func (s *Store) ListSkippedHeights() []uint64 {
 	s.archiveMutex.RLock()
 	defer s.archiveMutex.RUnlock()
-	skipped := s.archive.getProgress().base
+	skipped := s.archive.progress.base
 	return skipped.listHeights(s.roster.GetMemberCount())
 }
 

@@ -31,7 +31,7 @@ func (s *Store) openOlderStores(path string, archive *archive) error {
 			return err
 		}
 		s.older.Store(sorted)
-		needsOwnStore = needsOwnStore && sorted.GetHeads()[s.self].Height < archive.progress.base.lengths[s.self].Height
+		needsOwnStore = needsOwnStore && sorted.GetHead(s.self).Height < archive.progress.base.lengths[s.self].Height
 	}
 	if !needsOwnStore && !exists(path+ownStoreSuffix) {
 		return nil
@@ -58,7 +58,7 @@ func (e *environment) listOlderStores() (stores []*Store) {
 // findOlderHolder returns the older store with the most links of sender, or nil.
 func (e *environment) findOlderHolder(sender int) *Store {
 	older, own := e.older.Load(), e.own.Load()
-	if own != nil && older != nil && own.GetHeads()[sender].Height > older.GetHeads()[sender].Height {
+	if own != nil && older != nil && own.GetHead(sender).Height > older.GetHead(sender).Height {
 		return own
 	}
 	return older
@@ -105,7 +105,7 @@ func (s *Store) readUnsortedLinks(sender int, height uint64, maxBytes int) (link
 			links, size = append(links, link), size+computeDeliverySize(link, counted)
 		}
 	}
-	if older := s.older.Load(); height >= skippedHeight || older != nil && height < older.GetHeads()[sender].Height {
+	if older := s.older.Load(); height >= skippedHeight || older != nil && height < older.GetHead(sender).Height {
 		return nil
 	} else if own := s.own.Load(); own != nil {
 		appendLinks(own, maxBytes)

@@ -19,7 +19,7 @@ var errSearchTimeout = errors.New("the search for a readable link has not ended"
 // FindSuppliedLink returns the lowest link of sender above height with which ReadDeliveries starts a reply, or nil if there is none.
 // It lists the damaged links that it passes. It fails at a link that may be intact, such as one on an absent volume.
 func (s *Store) FindSuppliedLink(sender int, height uint64, deadline time.Time) (*evidence.Link, error) {
-	for head, skippedHeight := s.GetHeads()[sender], s.GetSkippedHeight(sender); height < head.Height; {
+	for head, skippedHeight := s.GetHead(sender), s.GetSkippedHeight(sender); height < head.Height; {
 		link, err := s.readSuppliedLink(sender, height+1)
 		switch {
 		case err == nil:
@@ -47,9 +47,12 @@ func (s *Store) FindSuppliedLink(sender int, height uint64, deadline time.Time) 
 
 // readSuppliedLink returns the link of sender at height, which is not above the head, if its chain is readable up to a certificate.
 func (s *Store) readSuppliedLink(sender int, height uint64) (*evidence.Link, error) {
-	heights := slices.Repeat([]uint64{SkipSender}, s.roster.GetMemberCount())
-	heights[sender] = height - 1
-	links, err := s.ReadDeliveries(heights, 1)
+	links, err := dropUncertified(s.readUnsortedLinks(sender, height-1, 1)), error(nil)
+	if len(links) == 0 {
+		scan := deliveryScan{spans: []chainSpan{{sender: sender, nextHeight: height, lastHeight: height}}}
+		links, err = readArchive(s, func(a *archive) ([]evidence.Delivery, error) { return scan.readUpTo(a, 1) })
+		links = dropUncertified(links)
+	}
 	if len(links) == 0 {
 		return nil, cmp.Or(err, ErrNotFound)
 	}
@@ -100,7 +103,7 @@ func (s *Store) ListDamagedLinks(maxCount int) (missing []evidence.Loss) {
 }
 
 func (s *Store) describeHole(hole Hole) (_ evidence.Loss, isKnown bool) {
-	sender, head := hole.Sender, s.GetHeads()[hole.Sender]
+	sender, head := hole.Sender, s.GetHead(hole.Sender)
 	next, err := s.FindSuppliedLink(sender, hole.FirstHeight-1, time.Now())
 	if err != nil || hole.FirstHeight > head.Height || next != nil && next.Ready.Height == hole.FirstHeight {
 		return evidence.Loss{}, false

@@ -129,7 +129,9 @@ func (s *Store) CountHistoryBytes() (size int64) {
 		size = older.CountHistoryBytes()
 	}
 	own, _ := readArchive(s, func(a *archive) (int64, error) { // A closed store has none.
-		return new(a.getProgress()).countArchiveBytes(s.tuning.segmentSize), nil
+		a.mutex.RLock()
+		defer a.mutex.RUnlock()
+		return a.progress.countArchiveBytes(s.tuning.segmentSize), nil
 	})
 	return size + own + s.retention.moved.byteCount.Load()
 }

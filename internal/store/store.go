@@ -322,6 +322,14 @@ func (s *Store) GetHeads() []evidence.Head {
 	return s.archive.getProgress().heads
 }
 
+// GetHead returns one element of GetHeads, without a copy of the others.
+func (s *Store) GetHead(sender int) evidence.Head {
+	s.completeAppend()
+	s.archiveMutex.RLock()
+	defer s.archiveMutex.RUnlock()
+	return s.archive.getHead(sender)
+}
+
 // GetTimeFloor returns the largest Stamp.Earliest of the delivered links, or 0. It takes no lock.
 func (s *Store) GetTimeFloor() evidence.Time { return evidence.Time(s.timeFloor.Load()) }
 
