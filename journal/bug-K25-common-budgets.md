@@ -38,3 +38,6 @@ were verified 12 at a time, as behind a shared buffer, with `GOMAXPROCS=4` on a 
 
 The median stayed near 1 ms. The limit frees processors, but the work is the same, and a waiting message holds the shared receive buffer. So an honest large message waits two to four times as long,
 which makes [F132](bug-F132-busy-receive-budget.md) worse. A signature cost about 3 µs here, a fifth of its price, so the 213 s overstate the time on this processor.
+
+**Not built: a common budget that drops a message before its checks.** Faulty members may sustain 0.7 of a core, so they could exhaust it at chosen moments, and have an honest push or certificate dropped.
+Exempting messages with one certificate, and replies that a node has asked for, leaves 3.3 s by the prices at 1,000 members, and all decoding.

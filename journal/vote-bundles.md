@@ -12,11 +12,11 @@ The simulator charged only uplinks, so it got one processor for each host: 5 µs
 | 301 | 8 Gbit/s, 15 µs | 55 / 63 | 55 / 63 | 325, 145 |
 | 301 | 1 Gbit/s, 15 µs | 74 / 92 | 73 / 87 | 336, 162 |
 | 301 | 8 Gbit/s, 60 µs | 137 / 207 | 62 / 73 | 425, 162 |
-| 1,000 | 1 Gbit/s, 15 µs | 358 / 665, after the next row | 193 / 229 | 1,064, 254 |
+| 1,000 | 1 Gbit/s, 15 µs | 177 / 234 | 193 / 229 | 1,113, 254 |
 | 1,000 | 8 Gbit/s, 60 µs | 540 / 757 | 181 / 252 | 2,199, 203 |
 
-So it is wherever packets are costly. The 2,199 are a feedback loop: a relay that is late with the receipts sends repairs, and each causes another receipt. With bundles, 1,000 members
-are bound by the least time between two blocks, 50 ms. Up to 100 members votes stay direct: [bundles gained nothing at 61](block-trace.md).
+So it is where packets are costly, and only there. The 2,199 are a feedback loop: a relay that is late with the receipts sends repairs, and each causes another receipt. With bundles, 1,000 members
+are bound by the least time between two blocks, 50 ms. Up to 100 members votes stay direct: at 61, [the hop and the wait would cost over half of the gain](block-trace.md), and slow one machine.
 
 ## Design
 
@@ -41,7 +41,8 @@ Profiles of 5 s on a shared virtual machine with 32 cores of an AMD EPYC, so onl
 | State | Result | Largest costs |
 | --- | --- | --- |
 | Before | 24 to 32% of 3,000/s accepted | The lag poll 18%, and 35% for 120,000 packets a second, mostly its own and those of freeze checks. Signatures 3%. |
-| A collected poll, sampled freeze checks, bundles, blocks of up to 2 MiB | 73% of 2,000/s | 7 of the first 14 blocks missed their stamps, and were sent again. The profile is flat: checks of signatures and payloads 10%, sockets and TLS 15%, the store 11%, streams 9%, Go's scheduler 8%, time rounds 6%, the collector 5%, decoding 4%, the engine 7%. |
+| A collected poll, sampled freeze checks, bundles, blocks of up to 2 MiB | 73% of 2,000/s | 7 of the first 14 blocks missed their stamps, and were sent again. The profile is flat: checks of signatures and payloads 10%, sockets and TLS 15%, the store 11%, streams 9%, Go's scheduler 8%, time rounds 6%, garbage collection 5%, decoding 4%, the engine 7%. |
+| Blocks sized by their links, and stamps predicted from the size | All of 3,000/s, with a p99 of 8.4 s | Other jobs had over a quarter of the machine. Page faults 8%, half of them from the growth of the archive's buffer. The disk wrote 920 MB/s. |
 
 Wrong guesses:
 
