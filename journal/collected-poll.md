@@ -45,3 +45,12 @@ Details that mattered:
 
 Simulated, 101 members of which 33 ignore every poll: 6.3 messages a second for each member, in place of 122, and none stops being current.
 A complete answer takes 80 to 160 ms at 101 members and 240 to 400 ms at 301, without faults. The direct poll took two ticks: about 60 and 190 ms.
+
+301 nodes on 32 threads of an AMD EPYC, `large-steady.toml` at 1,000 bulletins/s for 6 s, three runs in turn. Only the collectors differ.
+
+| | Messages a bulletin | p50 | p99 |
+| --- | --- | --- | --- |
+| Direct poll | 112, 113, and 339 in a run that refused 27% | 2.5, 2.8 and 7.1 s | 4.2 s, 4.5 s and infinite |
+| Collectors | 31 to 32 | 1.2 to 1.4 s | 1.7 to 2.3 s |
+
+The machine stays saturated, at 29 cores. 3,000 random schedules pass with collectors at 1 to 25 members, and they find a signer that omits its locks.
