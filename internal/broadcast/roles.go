@@ -80,7 +80,8 @@ func newRoles(config Config, heads []evidence.Head, locks durable.Locks, now Now
 	r.voter = voter.NewVoter(r.state, voter.Ports{IsVoting: r.isVoting, IsGroupRelay: r.isActingRelay, PassVote: r.passVote})
 	r.election = election.New(member, election.Ports{
 		Lottery: config.Lottery, CanVote: r.canVote, MayDraw: r.canRelay, IsExposed: r.isExposed,
-		AskWitnesses: func() int64 { return r.sender.AskWitnesses() }, IsWitnessing: func() bool { return r.witness.IsWaiting() },
+		AskWitnesses: func() []evidence.Entry { return r.sender.AskWitnesses() },
+IsWitnessing: func() bool { return r.witness.IsWaiting() },
 	})
 	r.witness = witness.New(member, witness.Ports{
 		Chains: r.state, Election: r.election, SelectEchoable: r.voter.SelectEchoable, IsExposed: r.isExposed,
@@ -273,6 +274,7 @@ func (r *roles) HandleLocked(link *evidence.Link, certificate *evidence.Certific
 
 // HandleConfirmed implements voter.Listener.
 func (r *roles) HandleConfirmed(link *evidence.Link) {
+	r.witness.HandleDelivery()
 	if link.Ready.Sender == r.member.Self {
 		r.sender.HandleConfirmed(link)
 	}

@@ -24,6 +24,9 @@ const (
 // negligible part of its cost, so that it need not wait to grow.
 const BulkBatchSize = 32 << 10
 
+// SmallBatchesPerTurn bounds the batches below BulkBatchSize that a block takes of one sender.
+const SmallBatchesPerTurn = 4
+
 // OpeningInterval is the time in which voters echo one new opening entry of a sender, after a burst.
 const OpeningInterval = 250 * time.Millisecond
 
@@ -71,7 +74,8 @@ func SumEntrySizes(entries []evidence.Entry) (size int64) {
 
 // BuildContinuation returns the links in round that append entries to head. It skips the
 // obsolete entries, and ends before the first other one that can get no link.
-func BuildContinuation(roster *evidence.Roster, head evidence.Head, entries []evidence.Entry, round evidence.Time) (links []*evidence.Link) {
+func BuildContinuation(roster *evidence.Roster, head evidence.Head, entries []evidence.Entry, round evidence.Time) []*evidence.Link {
+	var links []*evidence.Link
 	for _, entry := range entries {
 		if IsObsolete(head, entry) {
 			continue

@@ -3,6 +3,7 @@ package election
 import (
 	"time"
 
+	"github.com/hillcrest-clearing/quorate/evidence"
 	"github.com/hillcrest-clearing/quorate/internal/broadcast/chain"
 	"github.com/hillcrest-clearing/quorate/internal/broadcast/local"
 	"github.com/hillcrest-clearing/quorate/internal/ratelimit"
@@ -51,7 +52,8 @@ func (e *Election) ReportOmission() {
 	}
 	var witnessTime time.Duration
 	if member.SpreadTime == 0 {
-		_, witnessTime = e.GetWitnessTimeouts(e.ports.AskWitnesses())
+		allowance, _, maxExcess := e.GetWitnessTimeouts(e.ports.AskWitnesses())
+		witnessTime = allowance + maxExcess
 	}
 	e.isOmitted, e.hasAskedWitnesses, e.fallbackAt = true, true, min(e.fallbackAt, member.Now.Counter+witnessTime)
 	e.terms.sendComplaint(member.Timing.AnswerWindow)
@@ -79,13 +81,15 @@ func (e *Election) GetWitnessedRelay() int {
 	return e.relays.Current
 }
 
-// GetWitnessTimeouts returns the time in which the relay usually delivers entries
-// with size bytes, and that after which it has failed. Bulk data waits for its turn.
-func (e *Election) GetWitnessTimeouts(size int64) (usual, overdue time.Duration) {
-	if usual = e.monitor.getStepAllowance(); size >= chain.BulkBatchSize {
-		usual += e.member.Timing.AnswerWindow / 4
+// GetWitnessTimeouts returns the time that the delivery of entries may take, the usual cycle, and the sum of
+// excesses that fails a relay. A block takes only some of a sender's small batches, and bulk data waits for its turn.
+func (e *Election) GetWitnessTimeouts(entries []evidence.Entry) (allowance, cycle, maxExcess time.Duration) {
+	cycle = e.monitor.getUsualCycle()
+	allowance = e.monitor.getStepAllowance() + time.Duration(1+len(entries)/chain.SmallBatchesPerTurn)*cycle
+	if chain.SumEntrySizes(entries) >= chain.BulkBatchSize {
+		allowance += e.member.Timing.AnswerWindow / 4
 	}
-	return usual, usual + e.monitor.getUsualCycle() + e.monitor.getLimit()
+	return allowance, cycle, e.monitor.getLimit()
 }
 
 // ReportOmittedSender follows entries of another sender that this member has forwarded, and that are overdue.

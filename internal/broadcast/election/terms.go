@@ -192,10 +192,10 @@ func (t *terms) abandonLostTerm() {
 	}
 }
 
-// haveAllRequested reports whether every reachable member has sent its ticket for the current term.
+// haveAllRequested reports whether every reachable member that can win the current term has sent its ticket.
 func (t *terms) haveAllRequested() bool {
 	for member := range t.requests {
-		if t.member.IsReachablePeer(member) && t.requests[member].Requested < t.current {
+		if t.member.IsReachablePeer(member) && member != t.excluded && t.requests[member].Requested < t.current {
 			return false
 		}
 	}

@@ -24,7 +24,7 @@ const (
 // computeMaxEntryCounts bounds the entries of each class that one sender adds in one turn. A link waits
 // for its parent's certificate, so where blocks overlap, a sender gets one turn for all those in flight.
 func computeMaxEntryCounts(member *local.Member) [classCount]int {
-	counts := [classCount]int{stepClass: 1, smallClass: 4, bulkClass: 1}
+	counts := [classCount]int{stepClass: 1, smallClass: chain.SmallBatchesPerTurn, bulkClass: 1}
 	if member.IsDistant() && member.SpreadTime == 0 {
 		counts[smallClass] *= maxDistantBlockCount
 		counts[bulkClass] *= maxDistantBlockCount

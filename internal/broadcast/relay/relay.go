@@ -129,9 +129,8 @@ func (r *Relay) HandleForwarded(sender int, entries []evidence.Entry) {
 		if locks = append(locks, link); !r.isGroupRelay || !chain.FitsWindow(r.member.Roster, locks) {
 			return
 		}
-		isProposed := func(open *tally) bool {
-			return slices.ContainsFunc(open.block.Proposed, func(other *evidence.Link) bool { return other.Ready.Subject == link.Ready.Subject })
-		}
+		hasSameSubject := func(other *evidence.Link) bool { return other.Ready.Subject == link.Ready.Subject }
+		isProposed := func(open *tally) bool { return slices.ContainsFunc(open.block.Proposed, hasSameSubject) }
 		if !r.hasOpenProposal(sender) || !slices.ContainsFunc(r.tallies, isProposed) {
 			r.queue.addForwardedEntry(link.Subject)
 			r.idleUntil = 0

@@ -114,17 +114,17 @@ func (s *submitter) listOldestEntries() (entries []evidence.Entry) {
 	return entries
 }
 
-// askWitnesses submits the oldest entries to all peers, and returns their size. A relay that serves this member only
+// askWitnesses submits the oldest entries to all peers, and returns them. A relay that serves this member only
 // then would delay every batch, so random witnesses get the next ones too, and each complains if its batch is late.
-func (s *submitter) askWitnesses() (size int64) {
+func (s *submitter) askWitnesses() []evidence.Entry {
 	entries := s.listOldestEntries()
 	if len(entries) == 0 || s.isRelayingItself {
-		return 0
+		return nil
 	}
 	s.witnessedUntil = s.member.Now.Counter + local.ComputeBackoff(s.member.RelayTimeout, 2*s.omissionCount, time.Hour)
 	s.omissionCount++
 	s.member.Send(local.AllPeers, &wire.Submit{Entries: entries})
-	return chain.SumEntrySizes(entries)
+	return entries
 }
 
 // isHolding lets a small batch leave by itself a few times in a cycle while cycles are short, which shows that the relay and

@@ -32,8 +32,8 @@ type Chains interface {
 type Election interface {
 	// GetWitnessedRelay returns the relay, or local.NoMember while this member cannot judge it.
 	GetWitnessedRelay() int
-	// GetWitnessTimeouts returns the time after which entries with size bytes are forwarded again, and that after which they are overdue.
-	GetWitnessTimeouts(size int64) (repeatAfter, overdueAfter time.Duration)
+	// GetWitnessTimeouts returns the time that the delivery of entries may take, the usual cycle, and the sum of excesses that fails a relay.
+	GetWitnessTimeouts(entries []evidence.Entry) (allowance, cycle, maxExcess time.Duration)
 	ReportOmittedSender()
 }
 
@@ -62,6 +62,8 @@ type Witness struct {
 	// waits has at most one element for each sender.
 	waits    []*wait
 	deadline time.Duration
+	// excesses is indexed by sender. It sums the time by which the waits of this term have exceeded their allowance. Shorter ones repay it.
+	excesses []time.Duration
 	// selfProposals has, by sender, the one of the highest round that has arrived in this term.
 	selfProposals map[int]*wire.SelfProposal
 	// reportedRounds has, by sender, the round of the last one that this member has sent the relay.
@@ -72,6 +74,7 @@ type Witness struct {
 func New(member *local.Member, ports Ports) *Witness {
 	return &Witness{
 		member: member, ports: ports, rates: ratelimit.NewFairShare(member.Roster.GetMemberCount(), 1, 1), deadline: local.Never,
+		excesses: make([]time.Duration, member.Roster.GetMemberCount()),
 		selfProposals: map[int]*wire.SelfProposal{}, reportedRounds: map[int]evidence.Time{},
 	}
 }
@@ -79,6 +82,7 @@ func New(member *local.Member, ports Ports) *Witness {
 // StartTerm follows each change of the group's relay.
 func (w *Witness) StartTerm() {
 	w.waits, w.deadline = nil, local.Never
+	clear(w.excesses)
 	clear(w.selfProposals)
 	clear(w.reportedRounds)
 }
@@ -92,7 +96,6 @@ func (w *Witness) HandleSubmit(sender int, entries []evidence.Entry) {
 	if entries = w.selectOutstanding(relay, sender, entries); len(entries) == 0 || !w.tryForward(relay, sender, entries) {
 		return
 	}
-	w.waits = slices.DeleteFunc(w.waits, w.isDelivered)
 	if !slices.ContainsFunc(w.waits, func(other *wait) bool { return other.sender == sender }) {
 		w.waits, w.deadline = append(w.waits, &wait{sender: sender, entries: entries, startedAt: w.member.Now.Counter}), 0
 	}
@@ -132,10 +135,7 @@ func (w *Witness) isDelivered(running *wait) bool {
 }
 
 // IsWaiting reports whether this member times the entries of another sender.
-func (w *Witness) IsWaiting() bool {
-	w.waits = slices.DeleteFunc(w.waits, w.isDelivered)
-	return len(w.waits) > 0
-}
+func (w *Witness) IsWaiting() bool { return len(w.waits) > 0 }
 
 // ExcusePause removes a time in which this member did not run from its waits.
 func (w *Witness) ExcusePause(length time.Duration) {
@@ -147,34 +147,46 @@ func (w *Witness) ExcusePause(length time.Duration) {
 // GetDeadline returns when Run is next due.
 func (w *Witness) GetDeadline() time.Duration { return w.deadline }
 
-// Run follows every input. It forwards late entries once more, to which the relay
-// can reply with a self-proposal that it has learned of meanwhile, and reports those that are overdue.
+// HandleDelivery follows that of any link.
+func (w *Witness) HandleDelivery() {
+	if len(w.waits) > 0 {
+		w.deadline = 0
+	}
+}
+
+// Run follows every input.
 func (w *Witness) Run() {
-	now, relay := w.member.Now.Counter, w.ports.Election.GetWitnessedRelay()
-	if now < w.deadline {
+	if w.member.Now.Counter < w.deadline {
 		return
 	}
+	relay := w.ports.Election.GetWitnessedRelay()
 	w.deadline = local.Never
-	w.waits = slices.DeleteFunc(w.waits, func(running *wait) bool {
-		if relay == local.NoMember || w.isDelivered(running) {
-			return true
-		}
-		repeatAfter, overdueAfter := w.ports.Election.GetWitnessTimeouts(chain.SumEntrySizes(running.entries))
-		if !running.isRepeated && now >= running.startedAt+repeatAfter {
-			running.startedAt, running.isRepeated = now-repeatAfter, true
-			w.member.Send(relay, &wire.Submit{Entries: running.entries[:1]})
-		}
-		dueAt := running.startedAt + repeatAfter
-		if running.isRepeated {
-			dueAt = running.startedAt + overdueAfter
-		}
-		if now < dueAt {
-			w.deadline = min(w.deadline, dueAt)
-		} else if len(w.selectOutstanding(relay, running.sender, running.entries)) > 0 {
-			w.ports.Election.ReportOmittedSender()
-		}
-		return now >= dueAt
-	})
+	w.waits = slices.DeleteFunc(w.waits, func(running *wait) bool { return relay == local.NoMember || w.advanceWait(relay, running) })
+}
+
+// advanceWait reports whether running has ended. One cycle before the end of their allowance it forwards the entries once
+// more, to which the relay can reply with a self-proposal that it has learned of meanwhile.
+func (w *Witness) advanceWait(relay int, running *wait) (hasEnded bool) {
+	now, excess := w.member.Now.Counter, &w.excesses[running.sender]
+	allowance, cycle, maxExcess := w.ports.Election.GetWitnessTimeouts(running.entries)
+	if w.isDelivered(running) {
+		*excess = min(max(0, *excess+max(now-running.startedAt-allowance, -cycle)), maxExcess)
+		return true
+	}
+	if !running.isRepeated && now >= running.startedAt+allowance-cycle {
+		running.startedAt, running.isRepeated = now-allowance+cycle, true
+		w.member.Send(relay, &wire.Submit{Entries: running.entries[:1]})
+	}
+	dueAt := running.startedAt + allowance - cycle
+	if running.isRepeated {
+		dueAt = running.startedAt + allowance + max(0, maxExcess-*excess)
+	}
+	if now < dueAt {
+		w.deadline = min(w.deadline, dueAt)
+	} else if len(w.selectOutstanding(relay, running.sender, running.entries)) > 0 {
+		w.ports.Election.ReportOmittedSender()
+	}
+	return now >= dueAt
 }
 
 // RecordSelfProposal takes nil, or one from a block of a member that is not the group's relay, or from a peer.
@@ -190,7 +202,8 @@ func (w *Witness) RecordSelfProposal(proposal *wire.SelfProposal) {
 // findSelfProposal returns nil unless a voter may still exclude the relay from sender's chain. A block
 // can arrive for the voting time after its round, and the exclusion lasts as long.
 func (w *Witness) findSelfProposal(sender int) *wire.SelfProposal {
-	if known := w.selfProposals[sender]; known != nil && known.Round > w.member.Now.Time.Earliest.Add(-2*w.member.Roster.ComputeVotingTime()) {
+	expiredRound := w.member.Now.Time.Earliest.Add(-2 * w.member.Roster.ComputeVotingTime())
+	if known := w.selfProposals[sender]; known != nil && known.Round > expiredRound {
 		return known
 	}
 	return nil

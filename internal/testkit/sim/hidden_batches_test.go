@@ -62,7 +62,7 @@ func TestHiddenBatchesReplaceNoHonestRelay(t *testing.T) {
 			}
 			after := observer.process.engine.GetCounters()
 			if changeCount := after.TermChanges - before.TermChanges; changeCount > 0 || claimedTerm > 0 {
-				t.Fatalf("the relay changed %d times after complaints for term %d, expected no complaint and no change", changeCount, claimedTerm)
+				t.Fatalf("the relay changed %d times after complaints for term %d, expected neither", changeCount, claimedTerm)
 			}
 			if fetchCount := after.Fetches - before.Fetches; fetchCount < minFetchCount {
 				t.Errorf("%s has fetched %d times, expected at least %d", observer, fetchCount, minFetchCount)
@@ -91,8 +91,9 @@ func TestVoterThatTheRelayOmitsFollowsItsPeers(t *testing.T) {
 			}
 			for range 3 * time.Second / maxLag {
 				expected := others[0].disk.heads[others[0].member].Height
-				if s.publishRepeatedly(others[:1], 4, maxLag); victim.disk.heads[others[0].member].Height < expected || !victim.isCurrent() {
-					t.Fatalf("%s has height %d after %s, expected at least %d", victim, victim.disk.heads[others[0].member].Height, maxLag, expected)
+				s.publishRepeatedly(others[:1], 4, maxLag)
+				if height := victim.disk.heads[others[0].member].Height; height < expected || !victim.isCurrent() {
+					t.Fatalf("%s has height %d after %s, expected at least %d", victim, height, maxLag, expected)
 				}
 			}
 		})

@@ -14,6 +14,11 @@ func isSubmitOf(sender, from *host, message wire.Message) bool {
 	return isSubmit && submit.GetSender(from.member) == sender.member
 }
 
+func isComplaint(message wire.Message) bool {
+	term, isTerm := message.(*wire.Term)
+	return isTerm && term.IsComplaint
+}
+
 // measureDelivery publishes one bulletin at sender, and returns the time until its delivery there.
 func (s *simulation) measureDelivery(t *testing.T, sender *host, size int) time.Duration {
 	t.Helper()
@@ -30,11 +35,10 @@ func TestCensorOfOneSenderIsReplaced(t *testing.T) {
 		s := startSimulationWithLifetime(13, referenceLifetime)
 		faulty, honest := s.listNextRelays(s.roster.GetFaultBound())
 		s.dropsMessage = func(from *host, to int, message wire.Message) bool {
-			term, isTerm := message.(*wire.Term)
-			return to == faulty[0].member && isSubmitOf(honest[0], from, message) || isTerm && term.IsComplaint && slices.Contains(faulty, from)
+			return to == faulty[0].member && isSubmitOf(honest[0], from, message) || isComplaint(message) && slices.Contains(faulty, from)
 		}
 		if delay := s.measureDelivery(t, honest[0], size); delay > limit || s.getRelayHost() == faulty[0] {
-			t.Errorf("%d bytes take %s, and the relay is %s: expected at most %s, and not %s", size, delay, s.getRelayHost(), limit, faulty[0])
+			t.Errorf("%d bytes take %s with the relay %s, expected at most %s with another", size, delay, s.getRelayHost(), limit)
 		}
 	}
 }
@@ -46,8 +50,8 @@ func TestCensorThatYieldsToAllWitnessesIsReplaced(t *testing.T) {
 	faulty, honest := s.listNextRelays(s.roster.GetFaultBound())
 	var forwarders []*host
 	s.dropsMessage = func(from *host, to int, message wire.Message) bool {
-		if term, isTerm := message.(*wire.Term); isTerm || to != faulty[0].member || !isSubmitOf(honest[0], from, message) {
-			return isTerm && term.IsComplaint && slices.Contains(faulty, from)
+		if to != faulty[0].member || !isSubmitOf(honest[0], from, message) {
+			return isComplaint(message) && slices.Contains(faulty, from)
 		}
 		if !slices.Contains(forwarders, from) {
 			forwarders = append(forwarders, from)
@@ -59,6 +63,23 @@ func TestCensorThatYieldsToAllWitnessesIsReplaced(t *testing.T) {
 			t.Fatalf("the relay has delayed %d batches, expected its replacement", count)
 		}
 		s.measureDelivery(t, honest[0], 4)
+	}
+}
+
+// The relay holds each of the sender's submissions, also the forwarded ones, for less than the limit of one wait.
+func TestRelayThatDelaysOneSenderIsReplaced(t *testing.T) {
+	const delay = 30 * time.Millisecond
+	s := startSimulationWithLifetime(13, referenceLifetime)
+	faulty, honest := s.listNextRelays(s.roster.GetFaultBound())
+	s.dropsMessage = func(from *host, to int, message wire.Message) bool {
+		if to != faulty[0].member || !isSubmitOf(honest[0], from, message) {
+			return isComplaint(message) && slices.Contains(faulty, from)
+		}
+		faulty[0].process.schedule(delay, func() { faulty[0].process.receiveMessage(from.member, message) })
+		return true
+	}
+	if s.publishRepeatedly(honest, 4, 3*time.Second); s.getRelayHost() == faulty[0] {
+		t.Errorf("the relay is still %s, expected another", faulty[0])
 	}
 }
 
@@ -75,7 +96,7 @@ func TestSenderThatCannotReachTheRelayIsServedThroughWitnesses(t *testing.T) {
 		s.runFor(10 * time.Millisecond)
 	}
 	if lateCount > batchCount/20 || s.getRelayHost() != relays[0] {
-		t.Errorf("%d of %d batches are late, and the relay is %s: expected at most 5%%, and %s", lateCount, batchCount, s.getRelayHost(), relays[0])
+		t.Errorf("%d batches are late with the relay %s, expected at most 5%% with %s", lateCount, s.getRelayHost(), relays[0])
 	}
 }
 
@@ -84,7 +105,8 @@ func TestFaultySenderHasNoHonestRelayBlamed(t *testing.T) {
 	type attack func(sender, relay, voter *host, head evidence.Head, batch *evidence.Batch)
 	proposeItself := func(sender, receiver *host, head evidence.Head, batch *evidence.Batch) {
 		link, _ := sender.roster.BuildLink(head, batch, sender.computeTimelyRound())
-		sender.adversary.sendCrafted(sender, wire.NewBlock(sender.roster, sender.member, link.Ready.Time, buildProposal(link)), receiver.member)
+		block := wire.NewBlock(sender.roster, sender.member, link.Ready.Time, buildProposal(link))
+		sender.adversary.sendCrafted(sender, block, receiver.member)
 	}
 	for name, prepare := range map[string]attack{
 		"no submission": func(_, _, _ *host, _ evidence.Head, _ *evidence.Batch) {},
@@ -109,7 +131,7 @@ func TestFaultySenderHasNoHonestRelayBlamed(t *testing.T) {
 			corruptHosts(faulty, indexSet{}, behaviors{})
 			sender, relay, forwardCount := addConcealer(faulty[0]).host, honest[0], 0
 			s.dropsMessage = func(from *host, _ int, message wire.Message) bool {
-				if term, isTerm := message.(*wire.Term); isTerm && term.IsComplaint && from.isHonest() {
+				if isComplaint(message) && from.isHonest() {
 					t.Fatalf("%s complains of the honest relay", from)
 				}
 				if isSubmitOf(sender, from, message) && from.isHonest() {
