@@ -81,7 +81,7 @@ func newRoles(config Config, heads []evidence.Head, locks durable.Locks, now Now
 	r.election = election.New(member, election.Ports{
 		Lottery: config.Lottery, CanVote: r.canVote, MayDraw: r.canRelay, IsExposed: r.isExposed,
 		AskWitnesses: func() []evidence.Entry { return r.sender.AskWitnesses() },
-IsWitnessing: func() bool { return r.witness.IsWaiting() },
+		IsWitnessing: func() bool { return r.witness.IsWaiting() },
 	})
 	r.witness = witness.New(member, witness.Ports{
 		Chains: r.state, Election: r.election, SelectEchoable: r.voter.SelectEchoable, IsExposed: r.isExposed,

@@ -5,6 +5,7 @@ package election
 import (
 	"time"
 
+	"github.com/hillcrest-clearing/quorate/evidence"
 	"github.com/hillcrest-clearing/quorate/internal/broadcast/local"
 	"github.com/hillcrest-clearing/quorate/internal/wire"
 )
@@ -29,8 +30,8 @@ type Ports struct {
 	CanVote, MayDraw func() bool
 	// IsExposed reports whether member is known to be faulty.
 	IsExposed func(member int) bool
-	// AskWitnesses submits this member's oldest undelivered entries to all peers, and returns their size.
-	AskWitnesses func() (size int64)
+	// AskWitnesses submits this member's oldest undelivered entries to all peers, and returns them.
+	AskWitnesses func() []evidence.Entry
 	// IsWitnessing reports whether this member times the entries of another sender.
 	IsWitnessing func() bool
 }
@@ -194,7 +195,7 @@ func (e *Election) Tick() {
 		e.terms.queryMissingRequest()
 	case e.IsTermEnding():
 	case relay == local.NoMember || e.member.Now.Counter-e.startedAt > maxTermLength && e.monitor.mayBeBeaten():
-		e.terms.sendComplaint(e.member.Timing.AnswerWindow)
+		e.terms.sendComplaint()
 	default:
 		e.complainForSenders()
 	}
@@ -259,7 +260,7 @@ func (e *Election) judgeRelay() {
 	}
 	if isUnusable || now >= e.monitor.getCycleDeadline() && (e.hasFailed || e.prober.requireResult()) {
 		e.hasFailed = true
-		e.terms.sendComplaint(e.member.Timing.AnswerWindow)
+		e.terms.sendComplaint()
 	}
 	if now >= e.monitor.getStepDeadline() {
 		e.monitor.step = wait{startedAt: now}

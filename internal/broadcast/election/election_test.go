@@ -48,9 +48,9 @@ func startElectionOfSize(t *testing.T, memberCount int) *testedElection {
 	e.Election = New(e.Member, Ports{
 		Lottery: e, CanVote: func() bool { return !e.cannotDraw }, MayDraw: func() bool { return !e.cannotDraw && !e.isBehind },
 		IsExposed: func(member int) bool { return slices.Contains(e.exposed, member) },
-		AskWitnesses: func() int64 {
+		AskWitnesses: func() []evidence.Entry {
 			e.askCount++
-			return 1
+			return nil
 		},
 		IsWitnessing: func() bool { return e.isWitnessing },
 	})
@@ -469,8 +469,8 @@ func TestMemberThatIsBehindStillReachesItsFallback(t *testing.T) {
 	e := startElection(t)
 	e.isBehind = true
 	e.ReportOmission()
-	e.runFor(time.Second)
+	e.update()
 	e.requireRequest(true)
-	e.runFor(2*e.Limits.BlockLifetime - time.Second)
+	e.runFor(2 * e.Limits.BlockLifetime)
 	roletest.RequireEqual(t, "IsLeftOmitted", e.IsLeftOmitted(), true)
 }

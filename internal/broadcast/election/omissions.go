@@ -17,8 +17,10 @@ const changeInterval, changeBurst = 10 * time.Second, 4
 type omissions struct {
 	// isOmitted is true while this member complains as a sender. isOmissionDeferred is true while that waits for the result of a probe.
 	isOmitted, isOmissionDeferred bool
-	// hasAskedWitnesses is true from this member's report of its omission until its entries make progress.
+	// hasAskedWitnesses is true from a report of this member that has asked them until its entries make progress.
 	hasAskedWitnesses bool
+	// hasReported is true from its first report until the relay serves this member.
+	hasReported bool
 	// fallbackAt is when the witnesses should have complained, or local.Never if this member has been served since its report.
 	fallbackAt time.Duration
 	// hasOmittedSender is true while this member's complaint as a witness waits for changes.
@@ -27,14 +29,13 @@ type omissions struct {
 	changes          ratelimit.Bucket
 }
 
-// handleLateStep leaves the question to others if it can, since asking the witnesses costs 2n messages. All members see
-// a late cycle. The witnesses of another late sender replace a relay that omits both, which is worth one more step.
+// handleLateStep asks no witnesses for a late cycle, which all members see.
 func (e *Election) handleLateStep() {
 	switch {
 	case e.hasFailed:
-	case e.hasAskedWitnesses || !e.isOmitted && e.ports.IsWitnessing():
+	case e.hasAskedWitnesses:
 		e.isOmitted = true
-		e.terms.sendComplaint(e.member.Timing.AnswerWindow)
+		e.terms.sendComplaint()
 	default:
 		e.ReportOmission()
 	}
@@ -50,17 +51,23 @@ func (e *Election) ReportOmission() {
 	if e.isOmissionDeferred = !e.prober.requireResult(); e.isOmissionDeferred {
 		return
 	}
+	e.isOmitted = true
+	e.terms.sendComplaint()
+	// Asking costs 2n messages, and the witnesses of another late sender replace a relay that omits both.
+	if !e.hasReported && e.ports.IsWitnessing() {
+		e.hasReported = true
+		return
+	}
 	var witnessTime time.Duration
 	if member.SpreadTime == 0 {
 		allowance, _, maxExcess := e.GetWitnessTimeouts(e.ports.AskWitnesses())
 		witnessTime = allowance + maxExcess
 	}
-	e.isOmitted, e.hasAskedWitnesses, e.fallbackAt = true, true, min(e.fallbackAt, member.Now.Counter+witnessTime)
-	e.terms.sendComplaint(member.Timing.AnswerWindow)
+	e.hasReported, e.hasAskedWitnesses, e.fallbackAt = true, true, min(e.fallbackAt, member.Now.Counter+witnessTime)
 }
 
 // WithdrawOmission follows a certificate of the relay for this member.
-func (e *Election) WithdrawOmission() { e.fallbackAt = local.Never }
+func (e *Election) WithdrawOmission() { e.hasReported, e.fallbackAt = false, local.Never }
 
 // IsLeftOmitted reports whether the group has kept a relay that omits this member. If the
 // relay serves nobody or changes have not helped, the cause may be the network, to which further relays would add load.
@@ -101,8 +108,8 @@ func (e *Election) ReportOmittedSender() {
 // complainForSenders complains for a whole changeInterval. A relay that delays one sender meets other witnesses with each batch.
 func (e *Election) complainForSenders() {
 	if e.hasOmittedSender && e.changes.GetAvailable(e.member.Now.Counter, changeBurst*changeInterval) >= changeInterval {
-		e.hasOmittedSender = false
-		e.terms.sendComplaint(changeInterval)
+		e.hasOmittedSender, e.terms.complainsUntil = false, e.member.Now.Counter+changeInterval
+		e.terms.sendComplaint()
 	}
 }
 

@@ -71,9 +71,10 @@ func (t *terms) getOwnRequest() *wire.Term { return &t.requests[t.member.Self] }
 // hasAsked reports whether this member has complained of the current term, or requested a later one.
 func (t *terms) hasAsked() bool { return t.getOwnRequest().Requested > t.current }
 
-// sendComplaint tells all members that the current relay has failed. That stands for duration, unless it is renewed.
-func (t *terms) sendComplaint(duration time.Duration) {
-	t.complainsUntil = max(t.complainsUntil, t.member.Now.Counter+duration)
+// sendComplaint tells all members that the current relay has failed. That stands for a few timeouts, unless it is renewed.
+func (t *terms) sendComplaint() {
+	const timeoutCount = 4
+	t.complainsUntil = max(t.complainsUntil, t.member.Now.Counter+timeoutCount*t.member.RelayTimeout)
 	t.sendRequest(wire.Term{Requested: t.current + 1, IsComplaint: true})
 }
 

@@ -74,7 +74,7 @@ type Witness struct {
 func New(member *local.Member, ports Ports) *Witness {
 	return &Witness{
 		member: member, ports: ports, rates: ratelimit.NewFairShare(member.Roster.GetMemberCount(), 1, 1), deadline: local.Never,
-		excesses: make([]time.Duration, member.Roster.GetMemberCount()),
+		excesses:      make([]time.Duration, member.Roster.GetMemberCount()),
 		selfProposals: map[int]*wire.SelfProposal{}, reportedRounds: map[int]evidence.Time{},
 	}
 }

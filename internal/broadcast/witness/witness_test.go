@@ -23,12 +23,14 @@ type testedWitness struct {
 	reportCount int
 }
 
-func (*testedWitness) GetWitnessTimeouts([]evidence.Entry) (_, _, _ time.Duration) { return allowance, cycle, maxExcess }
+func (*testedWitness) GetWitnessTimeouts([]evidence.Entry) (_, _, _ time.Duration) {
+	return allowance, cycle, maxExcess
+}
 
 func (*testedWitness) GetWitnessedRelay() int                             { return roletest.Relay }
 func (w *testedWitness) ReportOmittedSender()                             { w.reportCount++ }
 func (*testedWitness) HandleLocked(*evidence.Link, *evidence.Certificate) {}
-func (w *testedWitness) HandleConfirmed(*evidence.Link) { w.HandleDelivery() }
+func (w *testedWitness) HandleConfirmed(*evidence.Link)                   { w.HandleDelivery() }
 func (*testedWitness) HandleDelivered(*evidence.Link)                     {}
 
 func startWitness(t *testing.T) *testedWitness {
