@@ -1,14 +1,15 @@
 package clock
 
-import "time"
+import (
+	"cmp"
+	"time"
+)
 
 const (
 	// roundWorkFactor is the duration of a round on a busy host, in verifications of one bundle.
 	roundWorkFactor = 6
 	// extraRoundSpacing is the least distance of a round that is not due from the previous one, in round work times.
 	extraRoundSpacing = 3
-	// maxWorkCorrection bounds the factor by which slow rounds raise the estimate of a busy host.
-	maxWorkCorrection = 4
 	// roundVerifyFactor is a node's work for one round, in verifications of n signatures: 7/3, rounded up.
 	roundVerifyFactor = 3
 	// delaySmoothingTime is the period over which the delay of the ticks is averaged.
@@ -72,7 +73,7 @@ func (n *Node) recordTimerDelay(delay, now time.Duration) {
 	// With these bounds, one pause of the process makes no host of a small group busy.
 	sample, weight := min(delay, tickInterval/2), min(float64(tickInterval)/float64(delaySmoothingTime), 0.5)
 	n.load.timerDelay += time.Duration(weight * float64(sample-n.load.timerDelay))
-	if !n.isSmallGroup() && 2*n.getProcessorTime() > n.timing.staggerSlot {
+	if !n.isSmallGroup() && 2*n.getOwnProcessorTime() > n.timing.staggerSlot {
 		n.load.busyUntil = now + busyPeriod
 	}
 	if n.trusted.round == nil && (wasBusy || n.isBusy()) {
@@ -102,15 +103,21 @@ func (n *Node) getRoundWorkTime() time.Duration {
 	return min(max(n.getProcessorTime(), n.getTransferTime()), n.timing.roundInterval)
 }
 
-// getProcessorTime estimates the part of a round's duration that processors cause.
-func (n *Node) getProcessorTime() time.Duration {
+// getOwnProcessorTime estimates the part of a round's duration that processors cause, from this host's delays alone.
+func (n *Node) getOwnProcessorTime() time.Duration {
 	work := roundWorkFactor * max(n.load.verifyTime, n.load.echoTime, n.load.timerDelay)
 	if n.isSmallGroup() && work < n.config.MaxRoundAge/32 {
 		return 0
 	}
-	if 2*work > n.timing.staggerSlot {
-		// The nodes that happen to get a processor early would otherwise open most of the needless rounds.
-		work = max(work, min(n.load.roundTime, maxWorkCorrection*work))
+	return work
+}
+
+// getProcessorTime adds the duration of the last round on a busy host. The nodes that happen
+// to get a processor early would otherwise open most of the needless rounds.
+func (n *Node) getProcessorTime() time.Duration {
+	work := n.getOwnProcessorTime()
+	if 2*work > n.timing.staggerSlot || n.load.lastInputAt < n.load.busyUntil {
+		work = max(work, n.load.roundTime)
 	}
 	return min(work, n.timing.roundInterval)
 }
@@ -158,6 +165,19 @@ func (n *Node) getPhaseTimeout() time.Duration {
 func (n *Node) recordForeignRound(opener int, nonceAt, now time.Duration) {
 	if opener != n.config.Self {
 		n.schedule.foreignOpenAt = max(n.schedule.foreignOpenAt, nonceAt)
+		n.yieldToForeignRound(now)
+	}
+}
+
+// recordStep extends the wait for the first foreign round that has advanced since this node last adopted one. A round
+// that starts later would finish later, and slow that one. Its opener can delay the node by at most three steps.
+func (n *Node) recordStep(opener int, advanced *session, now time.Duration) {
+	schedule := &n.schedule
+	if opener == n.config.Self || !n.isBusy() || n.isSmallGroup() {
+		return
+	}
+	if schedule.awaitedSession = cmp.Or(schedule.awaitedSession, advanced); schedule.awaitedSession == advanced {
+		schedule.yieldedUntil = max(schedule.yieldedUntil, now+n.getRoundWorkTime())
 		n.yieldToForeignRound(now)
 	}
 }

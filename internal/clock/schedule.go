@@ -37,6 +37,8 @@ type schedule struct {
 	foreignOpenAt time.Duration
 	// yieldedUntil ends this node's wait for another member's round, or is 0 without one since it last adopted a round.
 	yieldedUntil time.Duration
+	// awaitedSession is that round's, or nil.
+	awaitedSession *session
 	// usedSlot is the last slot in which this node admitted a round of the designated opener. See findDesignatedSlot.
 	usedSlot uint64
 	// If hasRequest, a client waits for a round whose nonce is created after requestedAt.
@@ -147,7 +149,7 @@ func (n *Node) scheduleAfterRound(opener int, nonceAt, now time.Duration) {
 		// The others also adopt the rounds that exclude this node, so they do not grant it the leader's budget.
 		schedule.leader = noLeader
 	}
-	schedule.failureCount, schedule.isExcluded, schedule.yieldedUntil = 0, false, 0
+	schedule.failureCount, schedule.isExcluded, schedule.yieldedUntil, schedule.awaitedSession = 0, false, 0, nil
 	n.load.roundTime = now - nonceAt
 	schedule.hasRequest = schedule.hasRequest && n.trusted.nonceAt < schedule.requestedAt
 	if schedule.leader == n.config.Self {

@@ -113,6 +113,7 @@ func (n *Node) handlePath(opener int, path *PathMessage, now time.Duration) {
 		// Its time expires too soon for a node to wait for a round that may exclude it.
 		n.recordForeignRound(opener, session.nonceAt, now)
 	}
+	n.recordStep(opener, session, now)
 	// After a stall the sample is old, but a poll is about to finish. With f faulty members the round needs this reading.
 	if session.isReadingDue = !n.hasRecentSample(now) && n.source.failureCount == 0; !session.isReadingDue {
 		n.sendReading(opener, session, now)
@@ -191,6 +192,7 @@ func (n *Node) handleBundle(bundle *evidence.Bundle, now time.Duration) {
 	}
 	session.bundle, session.hasInterval, session.interval = bundle, true, interval
 	if isParticipant {
+		n.recordStep(bundle.Opener, session, now)
 		n.sendVote(evidence.TagBundleEcho, bundle)
 	}
 	if session.earlyCertificate != nil {
@@ -228,6 +230,7 @@ func (n *Node) handleCertificate(opener int, certificate *CertificateMessage, no
 			session.earlyCertificate = certificate
 		}
 	case certificate.Tag == evidence.TagBundleEcho:
+		n.recordStep(opener, session, now)
 		n.sendVote(evidence.TagBundleReady, session.bundle)
 	default:
 		n.deliverRound(&evidence.Round{Bundle: session.bundle, ReadyVotes: certificate.Votes, Interval: session.interval}, now)

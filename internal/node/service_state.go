@@ -103,9 +103,11 @@ func (f *healthFilter) filterHealth(health Health, isHostBusy bool, now time.Dur
 // reportServiceState keeps the peers informed of this member's state, for their fault margins.
 func (n *Node) reportServiceState(ctx context.Context) {
 	const minSamplePeriod, samplePeriodPerMember = 250 * time.Millisecond, time.Millisecond
+	// The reports of 1,000 nodes take 32 cores about 2 s, so they are spread over this many times maxRoundAge.
+	const startReportRoundCount = 6
 	samplePeriod := max(minSamplePeriod, time.Duration(n.roster.GetMemberCount())*samplePeriodPerMember)
 	maxRoundAge := n.settings.MaxRoundAge
-	filter := healthFilter{hasStarted: !n.roster.IsLargeGroup(), startDelay: rand.N(maxRoundAge), maxLapse: maxRoundAge}
+	filter := healthFilter{hasStarted: !n.roster.IsLargeGroup(), startDelay: rand.N(startReportRoundCount * maxRoundAge), maxLapse: maxRoundAge}
 	n.historyWatch.recordSample(nil, false, n.counter.Read())
 	for wait.ForPeriod(ctx, samplePeriod) {
 		health, storage, status := n.GetHealth(), n.getStorageState(), n.timekeeper.GetStatus()

@@ -130,6 +130,7 @@ func (k *Keeper) Run(ctx context.Context) error {
 	group.Go(func() { k.pollSource(ctx) })
 	group.Go(func() { k.archiveRounds(ctx) })
 	group.Go(func() { k.storeStateChanges(ctx) })
+	group.Go(k.buildKeyTables)
 	var reporter reporter
 	for {
 		select {
@@ -143,6 +144,15 @@ func (k *Keeper) Run(ctx context.Context) error {
 			reporter.logChanges(k.config, k.GetStatus())
 		}
 	}
+}
+
+// buildKeyTables does the work of each key's first signature check. In the first round it would outlast the opener's timeout on a busy host.
+func (k *Keeper) buildKeyTables() {
+	checks := make([]evidence.SignatureCheck, k.config.Roster.GetMemberCount())
+	for member := range checks {
+		checks[member].Member = member
+	}
+	k.config.Roster.VerifySignatures(checks)
 }
 
 // HandleMessage handles one message of the time protocol. It verifies signatures on the

@@ -132,7 +132,7 @@ func listenWithLimits(config Config, limits limits) (*Network, error) {
 	}
 	network := &Network{
 		config: config, limits: limits, listener: listener, authenticator: authenticator,
-		receiveBudget: newReceiveBudget(limits), directWriteBurst: computeDirectWriteBurst(),
+		receiveBudget: newReceiveBudget(limits), directWriteBurst: computeDirectWriteBurst(config.Roster.GetMemberCount()),
 		dialSlots: semaphore.NewWeighted(int64(limits.dialSlotCount)), settledSignal: make(chan struct{}),
 	}
 	for index := range config.Roster.Members {

@@ -17,13 +17,18 @@ const (
 	directWriteInterval = 500 * time.Microsecond
 )
 
-// computeDirectWriteBurst lets the caller write all copies of a message itself if two processors leave none for further writers.
-func computeDirectWriteBurst() time.Duration {
+// computeDirectWriteBurst lets the caller write all copies of a message itself if two processors
+// leave none for further writers. With one, that includes a message to every member.
+func computeDirectWriteBurst(memberCount int) time.Duration {
 	const copyCount = 12
-	if runtime.GOMAXPROCS(0) <= 2 {
+	switch runtime.GOMAXPROCS(0) {
+	case 1:
+		return time.Duration(max(copyCount, memberCount)) * directWriteInterval
+	case 2:
 		return copyCount * directWriteInterval
+	default:
+		return directWriteInterval
 	}
-	return directWriteInterval
 }
 
 // sendMessage queues message, and reports whether it is within the queue's bounds. It never blocks.
