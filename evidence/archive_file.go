@@ -77,6 +77,7 @@ func (f *RosterFile) verifyEpochArchive(input *bufio.Reader, visit func(*Roster,
 }
 
 // VerifyArchive is VerifyExport on one core, for an archive file of r's epoch. It checks only the checksums of the file's rosters.
+// visit may be nil, which is faster.
 func (r *Roster) VerifyArchive(input io.Reader, visit func(*ExportedBulletin) error) error {
 	buffered := bufio.NewReader(input)
 	_, _, err := readArchiveRosters(buffered)

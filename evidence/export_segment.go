@@ -16,14 +16,16 @@ const maxSegmentDeliveryCount = 4096
 type exportSegment struct {
 	frame      exportFrame
 	deliveries []Delivery
-	bulletins  []ExportedBulletin
-	err        error
+	// bulletins stays empty unless needsBulletins.
+	bulletins      []ExportedBulletin
+	needsBulletins bool
+	err            error
 	// checksumErr is reported last, because every other error names a more precise location.
 	checksumErr error
 }
 
-func (r *Roster) verifySegment(manifest *ExportManifest, frame exportFrame) *exportSegment {
-	segment := &exportSegment{frame: frame, checksumErr: frame.verifyChecksum()}
+func (r *Roster) verifySegment(manifest *ExportManifest, frame exportFrame, needsBulletins bool) *exportSegment {
+	segment := &exportSegment{frame: frame, needsBulletins: needsBulletins, checksumErr: frame.verifyChecksum()}
 	reader := codec.NewReader(frame.body)
 	segment.deliveries = r.ReadDeliveries(reader, maxSegmentDeliveryCount)
 	if segment.err = reader.Err(); segment.err != nil {
@@ -85,7 +87,9 @@ func (r *Roster) readExportedBatch(
 		if err := errors.Join(reader.Err(), batch.validateBulletin(&bulletin)); err != nil {
 			return fmt.Errorf("sequence %d: %w", sequence, err)
 		}
-		leaves = append(leaves, bulletin.computeLeaf(bodyCommitment))
+		if leaves = append(leaves, bulletin.computeLeaf(bodyCommitment)); !segment.needsBulletins {
+			continue
+		}
 		exported := ExportedBulletin{
 			Record: r.BuildRecord(delivery.Link, index, &bulletin), IsBodyWithheld: manifest.WithholdsBodies,
 			Release: release,

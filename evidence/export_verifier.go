@@ -174,7 +174,7 @@ func (v *exportVerifier) verifySegments(frames *frameReader, concurrency int) er
 		if isReading = readErr == nil && len(frame.body) > 0; isReading {
 			result := make(chan *exportSegment, 1)
 			pending <- result
-			go func() { result <- v.roster.verifySegment(v.manifest, frame) }()
+			go func() { result <- v.roster.verifySegment(v.manifest, frame, v.visit != nil) }()
 		}
 	}
 	return readErr

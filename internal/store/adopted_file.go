@@ -38,7 +38,7 @@ func (f *adoptedFile) readLinks(ctx context.Context, a *archive) (err error) {
 	f.firstLinks, f.lastLinks, f.minLatest = map[int]evidence.Delivery{}, map[int]evidence.Delivery{}, math.MaxInt64
 	var verification sync.WaitGroup
 	var evidenceError error
-	verification.Go(func() { evidenceError = a.periodFiles.VerifyConcurrently(ctx, f.File) })
+	verification.Go(func() { evidenceError = a.periodFiles.VerifyFile(ctx, f.File) })
 	table, unreviewed := index.NewMemtable(), []evidence.Delivery{}
 	f.invalidity = a.periodFiles.CheckFile(f.File, func(ordinal uint64, link evidence.Delivery) error {
 		if err := f.addLink(link); err != nil {

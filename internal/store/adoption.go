@@ -18,8 +18,8 @@ import (
 // link is the sum of all heights before it, so a file fits wherever its links extend the heads, whichever store has written it.
 // The store takes the file's order, derives the rows and the index, and refers to the file instead of writing another.
 
-// maxAdoptedFileCount bounds the files that are verified at once, each with about 70 MB of memory and two cores.
-const maxAdoptedFileCount = 8
+// maxAdoptedFileCount bounds the files that are verified at once, each with about 60 MB of memory and two cores.
+const maxAdoptedFileCount = 12
 
 // Adoption is the parameters of AdoptFiles.
 type Adoption struct {

@@ -3,6 +3,7 @@ package store
 import (
 	"errors"
 	"maps"
+	"slices"
 	"sync"
 	"syscall"
 
@@ -42,6 +43,9 @@ func newAppendFile(directory directory, prefix string, segmentSize, size int64) 
 func (f *appendFile) appendFrame(seed framing.Seed, appendBody func(buffer []byte, offset int64) []byte) int64 {
 	f.bufferMutex.Lock()
 	defer f.bufferMutex.Unlock()
+	if cap(f.buffer)-len(f.buffer) < len(f.buffer)/8 { // append grows by a quarter, and would copy the buffer five times as often.
+		f.buffer = slices.Grow(f.buffer, 2*len(f.buffer))
+	}
 	start := len(f.buffer)
 	offset := f.flushedSize + int64(start)
 	f.buffer = appendBody(framing.BeginFrame(f.buffer), offset)

@@ -2,17 +2,14 @@ package periodfile
 
 import (
 	"cmp"
-	"context"
 	"errors"
 	"fmt"
-	"io"
 	"io/fs"
 	"path/filepath"
 	"slices"
 	"strconv"
 	"strings"
 
-	"github.com/hillcrest-clearing/quorate/evidence"
 	"github.com/hillcrest-clearing/quorate/internal/disk"
 )
 
@@ -99,12 +96,4 @@ func (d *Directory) AddReference(file File) error {
 		return err
 	}
 	return errors.Join(created.Close(), disk.SyncDirectory(d.fs, d.getGroupPath(file.First)))
-}
-
-// VerifyConcurrently is VerifyFile on all cores.
-func (d *Directory) VerifyConcurrently(ctx context.Context, file File) error {
-	return d.readFromDisk(d.getFilePath(file), func(input io.Reader) error {
-		_, err := d.rosters.VerifyExport(input, func(*evidence.Roster, *evidence.ExportedBulletin) error { return ctx.Err() })
-		return err
-	})
 }
