@@ -289,7 +289,8 @@ func (k *Keeper) recordTimeReply(member int, nonce uint64, interval evidence.Int
 	}
 	isSource := member == k.config.Self
 	// A source can be much wider than trusted time, so it gives the bounds only where no peer does.
-	if _, hasReplied := check.replies[member]; !hasReplied && (k.checker.sample.isSampled[member] || k.config.Roster.GetMemberCount() == 1) {
+	_, hasReplied := check.replies[member]
+	if !hasReplied && (k.checker.sample.isSampled[member] || k.config.Roster.GetMemberCount() == 1) {
 		check.replies[member] = interval
 	}
 	if check.awaitsSource = check.awaitsSource && !isSource; len(check.replies) > k.checker.sample.faultBound {

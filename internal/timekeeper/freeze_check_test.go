@@ -296,7 +296,8 @@ func TestBusyHostSendsFewerQueries(t *testing.T) {
 			member.expectTime(t)
 		}
 		maxCount := int64(checkCount * 2 * member.keeper.config.Roster.GetFaultBound())
-		if queryCount, elapsed := member.queryCount.Load(), time.Since(startedAt); queryCount > maxCount || elapsed < checkCount*processorDelay {
+		queryCount, elapsed := member.queryCount.Load(), time.Since(startedAt)
+		if queryCount > maxCount || elapsed < checkCount*processorDelay {
 			t.Errorf("%d queries in %s, expected at most %d in at least %s", queryCount, elapsed, maxCount, checkCount*processorDelay)
 		}
 	})

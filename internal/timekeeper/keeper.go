@@ -146,7 +146,7 @@ func (k *Keeper) Run(ctx context.Context) error {
 	}
 }
 
-// buildKeyTables does the work of each key's first signature check. In the first round it would outlast the opener's timeout on a busy host.
+// buildKeyTables does the work of each key's first signature check. On a busy host it would make the first round time out.
 func (k *Keeper) buildKeyTables() {
 	checks := make([]evidence.SignatureCheck, k.config.Roster.GetMemberCount())
 	for member := range checks {

@@ -84,7 +84,7 @@ func TestCheckOfALargeGroupQueriesFewPeersUnlessManyAreSilent(t *testing.T) {
 			measureCheck()
 		}
 		if queryCount, duration := measureCheck(); queryCount > 667 || duration > messageDelay {
-			t.Errorf("with f silent peers the check took %d queries and %s, expected at most 667 and %s", queryCount, duration, messageDelay)
+			t.Errorf("with f silent peers it took %d queries and %s, expected at most 667 and %s", queryCount, duration, messageDelay)
 		}
 	})
 }

@@ -137,7 +137,8 @@ func TestOnlyAMessageThatIsNoReplyAndGetsNoneLeadsToAProbe(t *testing.T) {
 	for ticks, expected := range map[string]uint32{
 		"r..s.r......": 0, "rs..........": 0, "r..s........": 1, "r..sssssssss": 1, "r..s....r..s....": 2,
 	} {
-		c := &connection{peer: &peer{network: &Network{limits: limits{meanIdleTickCount: neverIdleTickCount}}}, queue: sendQueue{hasWriter: true}}
+		network := &Network{limits: limits{meanIdleTickCount: neverIdleTickCount}}
+		c := &connection{peer: &peer{network: network}, queue: sendQueue{hasWriter: true}}
 		readTickCount := 0
 		for _, event := range ticks {
 			if readTickCount++; event == 'r' {
