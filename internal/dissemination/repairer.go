@@ -27,6 +27,8 @@ type flight struct {
 	defersReceipts bool
 	// isRetired is true for a block of a replaced relay, and for a stalled one. mayStall is true for a block that left on fast links.
 	isRetired, mayStall bool
+	// hasSpareRoutes is true if some members get the message from further forwarders at once.
+	hasSpareRoutes bool
 	// recipients is indexed by member.
 	recipients                                      []recipient
 	recipientCount, receiptCount, childReceiptCount int
@@ -112,6 +114,10 @@ func (r *repairer) recordReceipt(now time.Duration, member int, received receipt
 	}
 	sender.isConfirmed, sender.transitTime = true, min(max(elapsed-received.holdTime, 0), elapsed)
 	sender.isLost = received.source != sender.parent
+	if sender.isLost && tracked.hasSpareRoutes && tracked.repairCount == 0 && r.topology.tryAdoptParent(member, received.source) {
+		// The spare copy may only have been faster, so the old parent gets no blame.
+		sender.parent, sender.isLost = received.source, false
+	}
 	tracked.recipients[received.source].servedCount++
 	r.confirmedSequences[member] = tracked.sequence
 	tracked.receiptCount++

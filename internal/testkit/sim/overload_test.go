@@ -114,19 +114,25 @@ func TestPausedRelayStallsBusyHostsForAtMost100ms(t *testing.T) {
 	g := newHealthyGroup(t, smallTreeMemberCount)
 	g.maxDelay, g.maxSyncTime = 4*time.Millisecond, 8*time.Millisecond
 	g.startLoad()
-	var violation error
 	for range 3 {
 		g.hosts[g.senders[len(g.senders)-1].process.engine.GetRelays().Current].pausedUntil = g.elapsed + time.Hour
 		observer := g.hosts[slices.IndexFunc(g.hosts, func(h *host) bool { return h.pausedUntil <= g.elapsed })]
-		for end, count, deliveredAt := g.elapsed+time.Second, 0, g.elapsed; g.elapsed < end; g.runFor(time.Millisecond) {
-			if stall := g.elapsed - deliveredAt; len(observer.disk.deliveries) > count {
-				count, deliveredAt = len(observer.disk.deliveries), g.elapsed
-			} else if stall > maxStall {
-				violation = fmt.Errorf("%s delivers nothing for %s, expected at most %s", observer, stall, maxStall)
-			}
+		stall := g.measureStall(observer, time.Second)
+		if t.Logf("the stall is %s", stall); stall > maxStall {
+			t.Errorf("%s delivers nothing for %s, expected at most %s", observer, stall, maxStall)
 		}
 	}
-	knownbug.ReportRace(t, "K30", violation)
+}
+
+// measureStall returns the longest time without a delivery at observer in the next duration.
+func (s *simulation) measureStall(observer *host, duration time.Duration) (stall time.Duration) {
+	for end, count, deliveredAt := s.elapsed+duration, 0, s.elapsed; s.elapsed < end; s.runFor(time.Millisecond) {
+		if len(observer.disk.deliveries) > count {
+			count, deliveredAt = len(observer.disk.deliveries), s.elapsed
+		}
+		stall = max(stall, s.elapsed-deliveredAt)
+	}
+	return stall
 }
 
 func TestTwinsOnBusyHostsCauseNoRefusal(t *testing.T) {
