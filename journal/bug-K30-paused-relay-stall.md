@@ -2,7 +2,7 @@
 
 **Found by** the project's own runs of the harness.
 
-**Open**, and no fix was tried. [The entry for K27](bug-K27-refusals-on-overloaded-hosts.md) has the assumed cause.
+**Closed** by two phases, a lower limit for one cycle and [a cheaper change](witnesses.md#the-cost-of-a-change). The figures below precede those.
 
 **Measured** at 61 nodes on an otherwise idle machine with 32 cores, with `babad68` and `84cf6bb` in turn. The limit is 100 ms.
 
@@ -16,4 +16,4 @@
 In the first pair, the processors waited 70 and 94 s for their host, and in the others under 6 s. The nodes took 20 to 23 cores. A stall is 1.1 to 1.8 times the p50 of its run, since a change of relay
 is a timeout and a few cycles. So the limit holds only while the machine keeps a cycle short, and the corrections have taken some of its slack. Shorter cycles are speed work.
 
-**Test.** `TestPausedRelayStallsBusyHostsForAtMost100ms`, which reports in its log.
+**Test.** `TestPausedRelayStallsBusyHostsForAtMost100ms`, and `TestPausedRelayCostsOneChangeAndAShortStall`.

@@ -1,7 +1,7 @@
 # Why honest relays were replaced under two phases
 
 Problem: the p99 of `byzantine-mixed` at 61 nodes was set by changes of relay, nearly all of honest ones. A temporary patch logged each
-member's complaints, claims, support and terms, and each block of a relay. [The architecture](../docs/architecture.md#relays) has the resulting rules.
+member's complaints, claims, support and terms, and each block of a relay. [Witnesses](witnesses.md) have since replaced the claims and their budgets.
 
 Times are in ms. Unless stated, runs have 61 nodes and 3,000 bulletins/s for 12 s on an otherwise idle 32-core AMD EPYC machine.
 The draws matter as much as any change, so the counts say more than the percentiles.
