@@ -39,7 +39,7 @@ type delaySearch struct {
 	delay, peakDelay, resumedDelay time.Duration
 	// hasRelayed is true if the node has relayed since the last adjustment.
 	hasRelayed bool
-	// requested is indexed by member. requestCount counts the requests in this member's current term.
+	// requested is indexed by member. requestCount counts the standing requests in this member's current term.
 	requested    []uint64
 	requestCount int
 }
@@ -66,11 +66,14 @@ func (s *delaySearch) getDelay() time.Duration {
 func (s *delaySearch) handleRequest(peer int, term *wire.Term) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if term.Requested <= s.requested[peer] || !slices.Contains(s.honest, peer) {
+	if term.Requested == s.requested[peer] || term.Requested == 0 || !slices.Contains(s.honest, peer) {
 		return
 	}
+	isWithdrawn := term.Requested < s.requested[peer]
 	s.requested[peer] = term.Requested
-	if !s.draws.isRelay() {
+	if isWithdrawn {
+		s.requestCount = max(0, s.requestCount-1)
+	} else if !s.draws.isRelay() {
 		s.finishTerm()
 	} else if term.Requested > s.draws.getTerm() { // The requests that started this term were about another relay.
 		s.requestCount++
