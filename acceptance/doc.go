@@ -2,7 +2,7 @@
 //
 // It imports only the standard library, so that no defect can be shared between the product and
 // its test. It has its own NTP servers, TCP proxies and history checker. Only its Byzantine
-// member, the command faultymember, links the product.
+// member, the command faultymember, links the product, and the tests of the Go client link their subject.
 //
 //	go test ./acceptance
 //	go test ./acceptance -run RandomFaults -fault-count 40 -seed 7

@@ -17,6 +17,11 @@ import (
 
 const streamBufferSize = 256 << 10
 
+// maxStaleCount lines with Live false cause a failover. The first line of a stream can precede the confirmation of its position.
+const maxStaleCount = 2
+
+var errNotLive = errors.New("the node is not live")
+
 // ErrSequenceGap reports a *LossError, or that a node skipped a sequence of a stream with no filter but Sender.
 var ErrSequenceGap = errors.New("stream has a sequence gap")
 
@@ -34,6 +39,12 @@ type SubscribeOptions struct {
 	// FromNow skips the records that are already delivered. It applies only if Position is zero.
 	// Subscribe then waits until the node has caught up after its start, since it cannot tell which those are before.
 	FromNow bool
+	// Fallbacks are clients of other nodes of the cluster. The subscription takes the next node in turn if one fails or is not live.
+	Fallbacks []*Client
+	// Roster makes the subscription trust no node: it returns only records whose certificates it has verified, and Live is true only
+	// while a quorum attests that none is missing. It may be of an earlier epoch. The tokens must be able to read all topics.
+	// Events then have no cursor, and FromNow waits for a quorum.
+	Roster *evidence.RosterFile
 }
 
 // omitsSequences reports whether the filters can select a sender's record without selecting the previous one.
@@ -60,11 +71,16 @@ type Event struct {
 // Subscription reads a node's stream, and reconnects without gaps or repeats.
 // It is not safe for concurrent use: cancel its context to interrupt ReadEvent.
 type Subscription struct {
-	ctx      context.Context
-	client   *Client
-	options  SubscribeOptions
-	isLive   bool
-	isClosed bool
+	ctx     context.Context
+	client  *Client
+	options SubscribeOptions
+	nodes   failover
+	// verified is nil without a roster.
+	verified *verifiedFeed
+	// staleCount is the number of consecutive progress lines of the connection with Live false.
+	staleCount int
+	isLive     bool
+	isClosed   bool
 	// isFiltered is true if the last connection had FilteredHeader.
 	isFiltered bool
 	// loss is that of the last progress line, or nil. acceptedLoss has the accepted ones, for a position without After.
@@ -78,30 +94,39 @@ type Subscription struct {
 }
 
 // Subscribe opens a subscription that lasts until ctx ends or Close is called. It fails if the
-// first connection fails, so that a wrong address does not look like an idle stream.
+// first connection to every node fails, so that a wrong address does not look like an idle stream.
 func (c *Client) Subscribe(ctx context.Context, options SubscribeOptions) (*Subscription, error) {
 	options.Position = options.Position.clone()
-	if options.Position.IsZero() {
+	if options.FromNow = options.FromNow && options.Position.IsZero(); options.Position.IsZero() {
 		options.Position.After = Sequences{}
-		if options.FromNow {
-			// Unlike from=now, explicit sequences remain valid if the node's disk is replaced.
-			status, err := c.waitUntilCaughtUp(ctx)
-			if err != nil {
-				return nil, err
-			}
-			maps.Copy(options.Position.After, status.FormerSequences)
-			for _, sender := range status.Senders {
-				options.Position.After[sender.Member] = sender.DeliveredSequence
-			}
-		}
 	}
-	subscription := &Subscription{
-		ctx: ctx, client: c, options: options, acceptedLoss: Sequences{}, reader: bufio.NewReaderSize(nil, streamBufferSize),
+	s := &Subscription{ctx: ctx, client: c, options: options, nodes: newFailover(c, options.Fallbacks), acceptedLoss: Sequences{}}
+	var err error
+	if options.Roster != nil {
+		err = s.startVerifiedFeed()
+	} else {
+		s.reader = bufio.NewReaderSize(nil, streamBufferSize)
+		err = s.nodes.tryEachNode(s.openFirstConnection)
 	}
-	if err := subscription.openConnection(); err != nil {
+	if err != nil {
 		return nil, err
 	}
-	return subscription, nil
+	return s, nil
+}
+
+func (s *Subscription) openFirstConnection(node *Client) error {
+	if s.options.FromNow {
+		// Unlike from=now, explicit sequences remain valid if the node's disk is replaced.
+		status, err := node.waitUntilCaughtUp(s.ctx)
+		if err != nil {
+			return err
+		}
+		maps.Copy(s.options.Position.After, status.FormerSequences)
+		for _, sender := range status.Senders {
+			s.options.Position.After[sender.Member] = sender.DeliveredSequence
+		}
+	}
+	return s.openConnection()
 }
 
 // waitUntilCaughtUp returns the first status with Health.CaughtUp. It fails if the first request does.
@@ -132,7 +157,9 @@ func (s *Subscription) ReadEvent() (Event, error) {
 	if s.isClosed {
 		return Event{}, fmt.Errorf("the subscription is closed: %w", net.ErrClosed)
 	}
-	var delays backoff
+	if s.verified != nil {
+		return s.readVerifiedEvent()
+	}
 	for {
 		line, err := s.readLine()
 		if err == nil {
@@ -140,6 +167,10 @@ func (s *Subscription) ReadEvent() (Event, error) {
 				s.closeConnection() // The next line would move the cursor past this one.
 				return Event{}, err
 			} else if isNew {
+				s.nodes.recordSuccess()
+				if s.staleCount++; event.Record != nil || event.Live {
+					s.staleCount = 0
+				}
 				return event, nil
 			}
 			continue
@@ -149,11 +180,11 @@ func (s *Subscription) ReadEvent() (Event, error) {
 		if s.ctx.Err() != nil {
 			return Event{}, s.ctx.Err()
 		}
-		if !isTransient(err) {
+		if err = s.nodes.recordFailure(err); s.nodes.hasFailed() {
 			return Event{}, err
 		}
 		s.client.config.HandleRetry(err)
-		if !delays.waitForRetry(s.ctx) {
+		if !s.nodes.waitForRetry(s.ctx) {
 			return Event{}, s.ctx.Err()
 		}
 		if wasLive {
@@ -178,13 +209,15 @@ func (s *Subscription) Close() {
 func (s *Subscription) closeConnection() {
 	if s.connection != nil {
 		s.connection.Close()
-		s.connection, s.pendingLines, s.isLive = nil, nil, false
+		s.connection, s.pendingLines, s.isLive, s.staleCount = nil, nil, false, 0
 	}
 }
 
 // readLine returns a complete line. A line that a broken connection truncates is dropped.
 func (s *Subscription) readLine() (line *streamLine, err error) {
-	if s.connection == nil {
+	if s.staleCount >= maxStaleCount && len(s.options.Fallbacks) > 0 {
+		return nil, errNotLive
+	} else if s.connection == nil {
 		if err := s.openConnection(); err != nil {
 			return nil, err
 		}
@@ -243,7 +276,7 @@ func (s *Subscription) openConnection() error {
 	setParameter(parameters, "cursor", position.Cursor)
 	setParameter(parameters, "after", position.After.String())
 	setParameter(parameters, "cluster", position.Cluster)
-	body, err := s.client.openDownload(s.ctx, "/v1/stream", parameters, nil, streamTimeouts, func(request *http.Request) {
+	body, err := s.nodes.getNode().openDownload(s.ctx, "/v1/stream", parameters, nil, streamTimeouts, func(request *http.Request) {
 		if len(position.After) > 0 || position.After == nil {
 			request.Header.Set(ChecksumsHeader, position.formatChecksums())
 		}

@@ -1,6 +1,9 @@
 package evidence
 
-import "errors"
+import (
+	"errors"
+	"slices"
+)
 
 // ErrOtherBranch reports evidence whose rosters supersede the given one, which a restore from backups may have undone.
 // It is no verdict on the evidence: retired keys can sign such rosters too.
@@ -21,6 +24,27 @@ func acceptSuperseded(epochs *RosterFile, err error) (*RosterFile, error) {
 		return superseded.file, nil
 	}
 	return epochs, err
+}
+
+// IsRolledBackBy reports whether rival proves that the group has restored backups that precede the last epoch of f, and
+// has recovered without it. Both are verified, and have every closing. Of two such chains, that of the later recovery counts.
+//
+// Retired keys can sign any recovery, so a quorum of the current keys of f must have signed that of rival.
+func (f *RosterFile) IsRolledBackBy(rival *RosterFile) bool {
+	if _, err := f.MergeEpochs(rival); !errors.Is(err, ErrTwoSuccessors) || rival.GetSequenceFloor() <= f.GetSequenceFloor() {
+		return false
+	}
+	for !rival.Roster.IsRecovery() {
+		rival = rival.Predecessor
+	}
+	signerCount := 0
+	for _, vote := range rival.PreviousClosing.Certificate.Votes {
+		key := rival.Predecessor.Roster.Members[vote.Voter].NodeKey
+		if slices.ContainsFunc(f.Roster.Members, func(member Member) bool { return member.NodeKey == key }) {
+			signerCount++
+		}
+	}
+	return signerCount >= f.Roster.GetQuorumSize()
 }
 
 // findSupersedingFloor returns the greatest floor in the run of self-successors with which f departs from other, or 0.

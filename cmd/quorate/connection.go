@@ -29,6 +29,11 @@ const (
 type connection struct {
 	configPath, url, tokenFile, caFile string
 	isJSON, allowsStale                bool
+	// With hasFailover, --url and --token-file are repeatable. They set urls and tokenFiles.
+	hasFailover      bool
+	urls, tokenFiles []string
+	// fallbacks has a client for each item of urls but the first.
+	fallbacks []*client.Client
 	// retryTimeout applies to a publish. Zero disables retries.
 	retryTimeout time.Duration
 }
@@ -40,12 +45,18 @@ func (c *connection) bindCommand(command *cobra.Command, run func(node *client.C
 	flags.SortFlags = false
 	flags.BoolVar(&c.isJSON, "json", false, "print JSON, one object a line")
 	flags.StringVar(&c.configPath, "config", "", "the node's settings `FILE`, which gives the URL and token file (QUORATE_CONFIG)")
-	flags.StringVar(&c.url, "url", "", "`URL` of the node's API, such as http://127.0.0.1:7001 (QUORATE_URL)")
-	flags.StringVar(&c.tokenFile, "token-file", "",
-		"`FILE` whose first line is the token (QUORATE_TOKEN_FILE, or the token in QUORATE_TOKEN)")
+	const urlUsage = "`URL` of the node's API, such as http://127.0.0.1:7001 (QUORATE_URL)"
+	const tokenUsage = "`FILE` whose first line is the token (QUORATE_TOKEN_FILE, or the token in QUORATE_TOKEN)"
+	if c.hasFailover {
+		flags.StringArrayVar(&c.urls, "url", nil, urlUsage+"; repeat it to fail over")
+		flags.StringArrayVar(&c.tokenFiles, "token-file", nil, tokenUsage+"; once, or once for each --url")
+	} else {
+		flags.StringVar(&c.url, "url", "", urlUsage)
+		flags.StringVar(&c.tokenFile, "token-file", "", tokenUsage)
+	}
 	flags.StringVar(&c.caFile, "ca-file", "", "PEM `FILE` of the certificates to trust for https (QUORATE_CA_FILE)")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
-		node, err := c.newClient(command)
+		node, err := c.newClients(command)
 		if err != nil {
 			return newUsageError(err)
 		}
@@ -93,6 +104,33 @@ func (c *connection) resolveSettings() (token string, err error) {
 	return tokens[0], nil
 }
 
+// newClients returns the client of the first node, and sets fallbacks.
+func (c *connection) newClients(command *cobra.Command) (*client.Client, error) {
+	if len(c.tokenFiles) > 1 && len(c.tokenFiles) != len(c.urls) {
+		return nil, fmt.Errorf("--token-file is set %d times and --url %d times, expected one token file, or one for each URL",
+			len(c.tokenFiles), len(c.urls))
+	}
+	if len(c.tokenFiles) > 0 {
+		c.tokenFile = c.tokenFiles[0]
+	}
+	for index, url := range c.urls {
+		if index == 0 {
+			c.url = url
+			continue
+		}
+		other := *c
+		if other.url = url; len(c.tokenFiles) > 1 {
+			other.tokenFile = c.tokenFiles[index]
+		}
+		fallback, err := other.newClient(command)
+		if err != nil {
+			return nil, err
+		}
+		c.fallbacks = append(c.fallbacks, fallback)
+	}
+	return c.newClient(command)
+}
+
 func (c *connection) newClient(command *cobra.Command) (*client.Client, error) {
 	token, err := c.resolveSettings()
 	if err != nil {
@@ -121,6 +159,7 @@ func (c *connection) newClient(command *cobra.Command) (*client.Client, error) {
 func (c *connection) addHint(err error) error {
 	_, isUntrusted := errors.AsType[x509.UnknownAuthorityError](err)
 	switch {
+	case len(c.fallbacks) > 0 && !isUntrusted: // The error names its node.
 	case errors.Is(err, syscall.ECONNREFUSED):
 		return fmt.Errorf("%w (is a node running at %s?)", err, c.url)
 	case errors.Is(err, context.DeadlineExceeded):

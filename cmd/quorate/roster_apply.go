@@ -65,7 +65,7 @@ func saveAdoptedRoster(path string, adopted *evidence.RosterFile) error {
 		}
 		return textfile.Create(path, text, textfile.PublicMode)
 	}
-	if err == nil && reconfig.IsRolledBack(existing.GetAdopted(), adopted) {
+	if err == nil && existing.GetAdopted().IsRolledBackBy(adopted) {
 		existing = reconfig.FindCommonEpoch(existing, adopted)
 	}
 	if err == nil {

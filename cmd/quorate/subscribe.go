@@ -12,6 +12,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/hillcrest-clearing/quorate/client"
+	"github.com/hillcrest-clearing/quorate/internal/config"
 )
 
 // minSaveInterval spaces the saves of --cursor-file between progress lines. A save takes three syncs.
@@ -30,6 +31,7 @@ type subscribeCommand struct {
 	timeRange               timeRangeFlags
 	from, after, cursorPath string
 	outputPath, execCommand string
+	rosterPath              string
 	allowsLoss, skipsGaps   bool
 	// maxBatchCount bounds the records of one write, unless it is 0.
 	maxCount, maxBatchCount uint64
@@ -48,12 +50,16 @@ connection is resumed without gaps or repeats. Standard error says when the feed
 
 With --cursor-file, a later run continues where this one stopped, at any node of the same
 cluster. It passes a bulletin once that is synced to a file (--output, or a redirection), or
-once the command of --exec has exited with 0. A crash can repeat the last ones, and loses none.`,
+once the command of --exec has exited with 0. A crash can repeat the last ones, and loses none.
+
+With several --url, the next node takes over when one fails or is not live. With --roster, no
+node is trusted: only verified bulletins are printed, and "live" rests on a quorum's signatures.`,
 		Example: `  quorate subscribe --config node-0/config.toml
   quorate subscribe --from now --topic halt
   quorate subscribe --from-time -1h --topic-prefix halt. --key XYZ
   quorate subscribe --json --cursor-file feed.cursor --output feed.jsonl
-  quorate subscribe --topic halt --cursor-file halts.cursor --exec ./apply-halt`,
+  quorate subscribe --topic halt --cursor-file halts.cursor --exec ./apply-halt
+  quorate subscribe --roster roster.json --url URL1 --token-file FILE1 --url URL2 --token-file FILE2`,
 		Args: cobra.NoArgs,
 	}}
 	flags := s.command.Flags()
@@ -72,9 +78,12 @@ once the command of --exec has exited with 0. A crash can repeat the last ones, 
 		"accept --cursor-file with a pipe, socket or terminal: a reader that crashes loses what it had buffered")
 	flags.BoolVar(&s.skipsGaps, "skip-gaps", false,
 		"with --cursor-file or --exec, continue where a restore of the group may have lost bulletins")
+	flags.StringVar(&s.rosterPath, "roster", "", "verify every bulletin, and that none is withheld, against the roster `FILE`")
 	s.command.MarkFlagsMutuallyExclusive("from", "after", "cursor")
 	s.command.MarkFlagsMutuallyExclusive("from", "from-time")
 	s.command.MarkFlagsMutuallyExclusive("output", "exec")
+	s.command.MarkFlagsMutuallyExclusive("roster", "cursor")
+	s.hasFailover = true
 	s.bindCommand(s.command, s.runSubscribe)
 	return s.command
 }
@@ -82,6 +91,12 @@ once the command of --exec has exited with 0. A crash can repeat the last ones, 
 func (s *subscribeCommand) runSubscribe(node *client.Client, _ []string) error {
 	if err := s.resolvePosition(); err != nil {
 		return newUsageError(err)
+	}
+	if s.options.Fallbacks = s.fallbacks; s.command.Flags().Changed("roster") {
+		var err error
+		if s.options.Roster, err = config.ReadSignedRoster(s.rosterPath); err != nil {
+			return newUsageError(fmt.Errorf("--roster: %w", err))
+		}
 	}
 	if s.timeRange.from != "" {
 		var err error
@@ -183,7 +198,11 @@ func (s *subscribeCommand) printEvents(subscription *client.Subscription, printe
 			err = printer.printRecord(event.Record, event.Cursor)
 		case wasLive && !event.Live:
 			wasLive = false
-			printNotice(s.command, "the feed is not live: the node is unreachable, is behind or has no quorum")
+			if s.options.Roster != nil {
+				printNotice(s.command, "the feed is not live: it is catching up, or no node proves that it has the latest bulletins")
+			} else {
+				printNotice(s.command, "the feed is not live: the node is unreachable, is behind or has no quorum")
+			}
 		case !wasLive && event.Live:
 			wasLive = true
 			printNotice(s.command, "the feed is live")

@@ -14,12 +14,14 @@ import (
 	"github.com/hillcrest-clearing/quorate/internal/checkpoint"
 	"github.com/hillcrest-clearing/quorate/internal/codec"
 	"github.com/hillcrest-clearing/quorate/internal/history"
+	"github.com/hillcrest-clearing/quorate/internal/store"
 	"github.com/hillcrest-clearing/quorate/internal/timeslice"
 	"github.com/hillcrest-clearing/quorate/internal/wait"
 	"github.com/hillcrest-clearing/quorate/internal/wire"
 )
 
-// The endpoints under /v1/evidence serve followers, which verify all that they get. docs/followers.md has the formats.
+// The endpoints under /v1/evidence serve followers and verified subscriptions, which verify all that they get.
+// docs/followers.md has the formats.
 
 var binaryContentType = []string{"application/octet-stream"}
 
@@ -34,20 +36,48 @@ func (p *parameters) readPart() (*history.Part, error) {
 	return parts[epoch-1], nil
 }
 
-// readHeights reads one height for each member of roster. An empty item selects no link of that sender.
-func (p *parameters) readHeights(roster *evidence.Roster) (heights []uint64) {
+// readPerMember reads one number for each member of roster. An empty item is wire.SkipSender.
+func (p *parameters) readPerMember(name string, roster *evidence.Roster) (numbers []uint64) {
 	var err error
-	for text := range strings.SplitSeq(p.readText("heights"), ",") {
-		height := uint64(wire.SkipSender)
+	for text := range strings.SplitSeq(p.readText(name), ",") {
+		number := uint64(wire.SkipSender)
 		if text != "" && err == nil {
-			height, err = strconv.ParseUint(text, 10, 64)
+			number, err = strconv.ParseUint(text, 10, 64)
 		}
-		heights = append(heights, height)
+		numbers = append(numbers, number)
 	}
-	if err != nil || len(heights) != roster.GetMemberCount() {
-		p.recordError("heights", p.readText("heights"), "a height or nothing for each member of the epoch, with commas between them")
+	if err != nil || len(numbers) != roster.GetMemberCount() {
+		p.recordError(name, p.readText(name), "a number or nothing for each member of the epoch, with commas between them")
 	}
-	return heights
+	return numbers
+}
+
+// handleGetHeights writes a u64 for each member: the height of the link that has its sequence, or 0 for an empty item.
+func (s *Server) handleGetHeights(response http.ResponseWriter, _ *http.Request, query *parameters) error {
+	part, err := query.readPart()
+	if err != nil {
+		return err
+	}
+	sequences := query.readPerMember("sequences", part.File.Roster)
+	if query.err != nil {
+		return query.err
+	}
+	var body []byte
+	for member, sequence := range sequences {
+		height := uint64(0)
+		if sequence != wire.SkipSender {
+			height, err = part.Store.FindHeight(member, sequence)
+		}
+		if errors.Is(err, store.ErrNotFound) {
+			return newProblem(client.CodeCatchingUp, "this node lacks sequence %d of %s in epoch %d",
+				sequence, part.File.Roster.Members[member].Name, part.File.Roster.Epoch)
+		} else if err != nil {
+			return toStorageProblem(err)
+		}
+		body = codec.AppendUint64(body, height)
+	}
+	writeBody(response, http.StatusOK, binaryContentType, body)
+	return nil
 }
 
 // handleGetLinks writes one frame with links above the heights. With stream=true it continues until the epoch is closed,
@@ -57,7 +87,7 @@ func (s *Server) handleGetLinks(response http.ResponseWriter, request *http.Requ
 	if err != nil {
 		return err
 	}
-	heights, isStream := query.readHeights(part.File.Roster), query.readBool("stream")
+	heights, isStream := query.readPerMember("heights", part.File.Roster), query.readBool("stream")
 	if query.err != nil {
 		return query.err
 	}

@@ -66,7 +66,7 @@ func (f *Follower) fetchCheckpoint(ctx context.Context, parameters url.Values) (
 	if current == nil {
 		return nil, nil, nodeerror.ErrCatchingUp
 	}
-	data, err := current.fetchBody(ctx, "/v1/evidence/checkpoint", parameters)
+	data, err := current.FetchBody(ctx, "/v1/evidence/checkpoint", parameters)
 	if err != nil || len(data) == 0 {
 		return nil, nil, err
 	}

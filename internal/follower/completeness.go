@@ -70,7 +70,7 @@ func (f *Follower) collectAttestation(nonce attestation.Nonce) (*attestation.Att
 	if current == nil {
 		return nil, nodeerror.ErrCatchingUp
 	}
-	signed, err := current.fetchAttestation(current.ctx, part.File.Roster, nonce)
+	signed, err := current.FetchAttestation(current.ctx, part.File.Roster, nonce)
 	if err != nil {
 		return nil, err
 	}

@@ -36,7 +36,7 @@ type Follower struct {
 	// checkpoints is replaced with each epoch.
 	checkpoints atomic.Pointer[checkpointstore.Store]
 
-	upstreams []*upstream
+	upstreams []*upstreamState
 	// session is the latest one. It may have ended.
 	session      atomic.Pointer[session]
 	attestations attestation.Batcher
@@ -66,7 +66,7 @@ func Open(settings *config.Node, source counter.Counter, logger *slog.Logger) (*
 	f := &Follower{settings: settings, logger: logger, history: opened, recovered: map[*history.Part]bool{}}
 	f.freshness.counter, f.freshness.history, f.attestations.Collect = source, opened, f.collectAttestation
 	for _, item := range settings.ListUpstreams() {
-		f.upstreams = append(f.upstreams, &upstream{Upstream: item})
+		f.upstreams = append(f.upstreams, &upstreamState{Upstream: item})
 	}
 	if f.enterEpoch(); settings.StandbyFor != "" {
 		if err := f.markLostVotes(); err != nil {

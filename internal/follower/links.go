@@ -10,7 +10,6 @@ import (
 	"github.com/hillcrest-clearing/quorate/evidence"
 	"github.com/hillcrest-clearing/quorate/internal/history"
 	"github.com/hillcrest-clearing/quorate/internal/linkorder"
-	"github.com/hillcrest-clearing/quorate/internal/reconfig"
 	"github.com/hillcrest-clearing/quorate/internal/store"
 	"github.com/hillcrest-clearing/quorate/internal/wait"
 )
@@ -27,9 +26,9 @@ func (f *Follower) copyHistory(current *session) (err error) {
 	for err == nil {
 		var offered *evidence.RosterFile
 		if err = f.recoverStores(); err == nil {
-			offered, err = current.fetchRoster(current.ctx)
+			offered, err = current.FetchRoster(current.ctx)
 		}
-		if err == nil && reconfig.IsRolledBack(f.GetRosterFile(), offered) {
+		if err == nil && f.GetRosterFile().IsRolledBackBy(offered) {
 			return f.confirmRollback(current, offered)
 		} else if err == nil {
 			err = cmp.Or(f.adoptEpochs(current, offered), f.recoverStores())
@@ -79,7 +78,7 @@ func (f *Follower) recoverStores() (err error) {
 func (f *Follower) fetchClosedLinks(current *session, part *history.Part) (err error) {
 	var links []evidence.Delivery
 	if heights := part.ListMissingHeights(linkorder.SkipSender); slices.Min(heights) != linkorder.SkipSender {
-		if links, err = current.fetchLinks(current.ctx, part.File.Roster, heights); err != nil {
+		if links, err = current.FetchLinks(current.ctx, part.File.Roster, heights); err != nil {
 			return err
 		}
 	}
@@ -131,7 +130,7 @@ func (f *Follower) fetchAttestedLinks(current *session, target *attested) error 
 		heights[sender] = f.held.GetFetchHeight(sender, heights[sender])
 	}
 	if slices.Min(heights) != linkorder.SkipSender {
-		links, err := current.fetchLinks(current.ctx, part.File.Roster, heights)
+		links, err := current.FetchLinks(current.ctx, part.File.Roster, heights)
 		if err != nil {
 			return err
 		}
@@ -164,7 +163,7 @@ func (f *Follower) streamLinks(current *session, part *history.Part) error {
 	var readError error
 	go func() {
 		defer close(frames)
-		readError = current.readLinks(ctx, part.File.Roster, heights, true, func(links []evidence.Delivery) bool {
+		readError = current.ReadLinks(ctx, part.File.Roster, heights, true, func(links []evidence.Delivery) bool {
 			select {
 			case frames <- links:
 				return true

@@ -53,7 +53,7 @@ func (f *Follower) maintainStore(ctx context.Context, part *history.Part) error 
 		}
 		timeout, cancel := context.WithTimeout(current.ctx, backgroundFetchTimeout)
 		defer cancel()
-		links, err := current.fetchLinks(timeout, part.File.Roster, heights)
+		links, err := current.FetchLinks(timeout, part.File.Roster, heights)
 		if err != nil {
 			current.end(err) // Another upstream may have them.
 		}

@@ -3,7 +3,6 @@ package follower
 import (
 	"cmp"
 	"context"
-	"crypto/rand"
 	"errors"
 	"fmt"
 	"sync"
@@ -12,14 +11,14 @@ import (
 
 	"github.com/hillcrest-clearing/quorate/client"
 	"github.com/hillcrest-clearing/quorate/evidence"
-	"github.com/hillcrest-clearing/quorate/internal/attestation"
 	"github.com/hillcrest-clearing/quorate/internal/broadcast"
 	"github.com/hillcrest-clearing/quorate/internal/config"
+	"github.com/hillcrest-clearing/quorate/internal/upstream"
 	"github.com/hillcrest-clearing/quorate/internal/wait"
 )
 
-// upstream is an item of follow.
-type upstream struct {
+// upstreamState is an item of follow.
+type upstreamState struct {
 	config.Upstream
 	// lastError is nil, or what has ended the last session, until another one makes the follower live.
 	lastError atomic.Pointer[string]
@@ -30,16 +29,14 @@ type upstream struct {
 // session is the use of one upstream. All its requests end with ctx.
 type session struct {
 	*connection
-	upstream *upstream
+	upstream *upstreamState
 	ctx      context.Context
 	end      context.CancelCauseFunc
 }
 
 // confirmEpoch returns nil if a quorum of roster is live in its epoch during the call.
 func (s *session) confirmEpoch(roster *evidence.Roster) error {
-	var nonce attestation.Nonce
-	rand.Read(nonce[:])
-	_, err := s.fetchAttestation(s.ctx, roster, nonce)
+	_, err := s.FetchFreshAttestation(s.ctx, roster)
 	return err
 }
 
@@ -81,7 +78,7 @@ func (f *Follower) runSessions(ctx context.Context) {
 }
 
 // runSession returns why target is of no further use.
-func (f *Follower) runSession(ctx context.Context, target *upstream) error {
+func (f *Follower) runSession(ctx context.Context, target *upstreamState) error {
 	opened, err := openConnection(f.settings, target.Upstream)
 	if err != nil {
 		return err
@@ -114,7 +111,6 @@ func (f *Follower) requestAttestations(ctx context.Context, refusal *atomic.Poin
 // watchSession returns once the follower has lacked a covered attestation of the session for a timeout. No other progress counts,
 // since a faulty upstream can send a little of everything. During a catch-up the upstreams therefore take turns.
 func (f *Follower) watchSession(current *session, refusal *atomic.Pointer[error]) error {
-	const maxTimeoutShift = 4
 	target, startedAt := current.upstream, f.freshness.counter.Read()
 	for lastAt := startedAt; current.ctx.Err() == nil; {
 		state := f.freshness.getState()
@@ -134,8 +130,8 @@ func (f *Follower) watchSession(current *session, refusal *atomic.Pointer[error]
 		cancel()
 	}
 	// An upstream that has answered no request for an attestation is silent, and not slow.
-	if current.ctx.Err() == nil && current.transferCount.Load() > 0 && refusal.Load() != nil {
-		target.timeoutShift = min(target.timeoutShift+1, maxTimeoutShift)
+	if current.ctx.Err() == nil && current.HasTransfer() && refusal.Load() != nil {
+		target.timeoutShift = min(target.timeoutShift+1, upstream.MaxTimeoutShift)
 	}
 	switch err := refusal.Load(); {
 	case err != nil && *err != nil:

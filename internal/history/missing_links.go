@@ -44,7 +44,7 @@ func (p *Part) listMissingTails() (missing []evidence.Loss) {
 	p.heldMutex.Lock()
 	defer p.heldMutex.Unlock()
 	for member, closed := range p.listChains() {
-		if tip, end := closed.getTip(), p.end.Load().declaredHeads[member]; tip.Height < end.Height {
+		if tip, end := closed.GetTip(), p.end.Load().declaredHeads[member]; tip.Height < end.Height {
 			missing = append(missing, evidence.Loss{
 				Epoch: p.File.Roster.Epoch, Sender: p.File.Roster.Members[member].Name,
 				After: tip.Position, LastHeight: end.Height, LastSequence: end.LastSequence,

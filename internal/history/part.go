@@ -32,7 +32,7 @@ type Part struct {
 	progressMutex sync.Mutex
 	// openingTimes maps the digest of an opening entry to the result of findOpeningTime.
 	openingTimes sync.Map
-	// pending is nil, or has each member's closedChain.pending.
+	// pending is nil, or has each member's ClosedChain.Pending.
 	pending atomic.Pointer[[][]evidence.Delivery]
 	// held has the proven links that wait for earlier ones of other senders. It is nil before listChains.
 	held      *linkorder.Queue
@@ -73,8 +73,8 @@ func (p *Part) ListMissingHeights(none uint64) (heights []uint64) {
 	defer p.heldMutex.Unlock()
 	for member, closed := range p.listChains() {
 		height := uint64(linkorder.SkipSender)
-		if closed.head.Height < closed.end.Height {
-			height = p.Store.SkipHoles(member, closed.getTip().Height)
+		if closed.Head.Height < closed.End.Height {
+			height = p.Store.SkipHoles(member, closed.GetTip().Height)
 		}
 		if height = p.held.GetFetchHeight(member, height); height == linkorder.SkipSender {
 			height = none
@@ -133,20 +133,20 @@ func (p *Part) orderLinks(certified []evidence.Delivery) (links []evidence.Deliv
 	p.held.RecordRandomReply(certified)
 	for _, link := range certified {
 		if !p.held.IsFull(link.Ready.Sender) {
-			chains[link.Ready.Sender].addLink(link, p.Store)
+			chains[link.Ready.Sender].AddLink(link, p.Store)
 		}
 	}
 	pending, closing := make([][]evidence.Delivery, len(chains)), p.end.Load().closing
 	for member := range chains {
-		hasLostTail := chains[member].end != closing.Heads[member]
-		for _, link := range chains[member].takeProvenLinks(p.File.Roster, closing, hasLostTail) {
+		hasLostTail := chains[member].End != closing.Heads[member]
+		for _, link := range chains[member].TakeProvenLinks(p.File.Roster, closing, hasLostTail) {
 			p.held.AddLink(link)
 		}
-		pending[member] = chains[member].pending
+		pending[member] = chains[member].Pending
 	}
 	p.pending.Store(&pending)
 	chains = p.listChains()
-	isAwaited := func(member int) bool { return chains[member].head.Height < chains[member].end.Height }
+	isAwaited := func(member int) bool { return chains[member].Head.Height < chains[member].End.Height }
 	links, _ = p.held.TakeLinks(isAwaited, linkorder.NoHorizon)
 	return links, p.held.HasDenials()
 }
@@ -171,14 +171,14 @@ func (p *Part) listHeldHeads(ends []evidence.Position) []evidence.Head {
 }
 
 // listChains is indexed by member, and requires heldMutex. It omits the pending links that do not continue from the held ones.
-func (p *Part) listChains() []closedChain {
+func (p *Part) listChains() []linkorder.ClosedChain {
 	ends := p.GetRetainedHeads()
 	heads, pending := p.listHeldHeads(ends), p.pending.Load()
-	chains := make([]closedChain, len(heads))
+	chains := make([]linkorder.ClosedChain, len(heads))
 	for member, head := range heads {
-		chains[member] = closedChain{head: head, end: ends[member]}
+		chains[member] = linkorder.ClosedChain{Head: head, End: ends[member]}
 		if pending != nil && len((*pending)[member]) > 0 && p.Store.CanFollow(head, (*pending)[member][0]) {
-			chains[member].pending = slices.Clone((*pending)[member])
+			chains[member].Pending = slices.Clone((*pending)[member])
 		}
 	}
 	return chains
@@ -198,7 +198,7 @@ func (p *Part) DeliverStoredLinks() ([]evidence.Delivery, error) {
 	var links []evidence.Delivery
 	p.heldMutex.Lock()
 	for _, closed := range p.listChains() {
-		links = append(links, closed.findLinksToEnd(found)...)
+		links = append(links, closed.FindLinksToEnd(found)...)
 	}
 	p.heldMutex.Unlock()
 	p.pending.Store(nil)

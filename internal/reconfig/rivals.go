@@ -23,7 +23,7 @@ type Rivals struct {
 // Signatures alone do not suffice: a faulty member can keep a recovery that a later restore has rolled back.
 func (r *Rivals) ConfirmRollback(ctx context.Context, last *history.Part, rival *evidence.RosterFile, peerKey evidence.PublicKey) error {
 	own := last.File.Roster
-	if !IsRolledBack(last.File, rival) {
+	if !last.File.IsRolledBackBy(rival) {
 		return errors.New("no quorum of the current keys has signed a later recovery")
 	}
 	if peerCount := r.addPeer(own, peerKey, rival.Roster.GetDigest()); peerCount <= own.GetFaultBound() {

@@ -15,28 +15,7 @@ import (
 	"github.com/hillcrest-clearing/quorate/internal/textfile"
 )
 
-// IsRolledBack reports whether rival proves that the group has restored backups that precede the last epoch of own, and
-// has recovered without it. Both are verified, and have every closing. Of two such chains, that of the later recovery counts.
-//
-// Retired keys can sign any recovery, so a quorum of the current keys of own must have signed that of rival.
-func IsRolledBack(own, rival *evidence.RosterFile) bool {
-	if _, err := own.MergeEpochs(rival); !errors.Is(err, evidence.ErrTwoSuccessors) || rival.GetSequenceFloor() <= own.GetSequenceFloor() {
-		return false
-	}
-	for !rival.Roster.IsRecovery() {
-		rival = rival.Predecessor
-	}
-	signerCount := 0
-	for _, vote := range rival.PreviousClosing.Certificate.Votes {
-		key := rival.Predecessor.Roster.Members[vote.Voter].NodeKey
-		if slices.ContainsFunc(own.Roster.Members, func(member evidence.Member) bool { return member.NodeKey == key }) {
-			signerCount++
-		}
-	}
-	return signerCount >= own.Roster.GetQuorumSize()
-}
-
-// FindCommonEpoch returns the last epoch of own that rival has too. It requires IsRolledBack.
+// FindCommonEpoch returns the last epoch of own that rival has too. It requires IsRolledBackBy.
 func FindCommonEpoch(own, rival *evidence.RosterFile) *evidence.RosterFile {
 	for rival.FindRoster(own.Roster.GetDigest()).GetDigest() != own.Roster.GetDigest() {
 		own = own.Predecessor
@@ -44,7 +23,7 @@ func FindCommonEpoch(own, rival *evidence.RosterFile) *evidence.RosterFile {
 	return own
 }
 
-// ReplaceEpochs makes rival the adopted rosters of the data directory with parts, for which IsRolledBack holds.
+// ReplaceEpochs makes rival the adopted rosters of the data directory with parts, for which IsRolledBackBy holds.
 func ReplaceEpochs(settings *config.Node, parts []*history.Part, rival *evidence.RosterFile, logger *slog.Logger) error {
 	common := FindCommonEpoch(parts[len(parts)-1].File, rival)
 	adopted, err := config.ExtendRoster(common, rival)

@@ -27,8 +27,8 @@ func TestOnlyALaterRecoveryOfCurrentKeysRollsAnEpochBack(t *testing.T) {
 		"a recovery before a roster change": {unchanged, later, true},
 		"a recovery by a retired key":       {replaced, later, false},
 	} {
-		if actual := IsRolledBack(test.own.File, test.rival.File); actual != test.expected {
-			t.Errorf("%s: IsRolledBack is %t, expected %t", name, actual, test.expected)
+		if actual := test.own.File.IsRolledBackBy(test.rival.File); actual != test.expected {
+			t.Errorf("%s: IsRolledBackBy is %t, expected %t", name, actual, test.expected)
 		}
 	}
 }

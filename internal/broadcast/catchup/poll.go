@@ -21,12 +21,7 @@ const (
 )
 
 // ComputeMaxLag returns how long a member of roster can lack a link while it counts as current.
-func ComputeMaxLag(roster *evidence.Roster) time.Duration {
-	if roster.IsLargeGroup() {
-		return min(time.Duration(roster.GetMemberCount())*40*time.Millisecond, 10*time.Second)
-	}
-	return 2500 * time.Millisecond
-}
+func ComputeMaxLag(roster *evidence.Roster) time.Duration { return roster.ComputeMaxLag() }
 
 // getRepeatInterval returns the time after which a peer is asked again whether it still holds the locks that it has reported.
 func getRepeatInterval(roster *evidence.Roster) time.Duration { return ComputeMaxLag(roster) / 8 }

@@ -1,0 +1,62 @@
+package client
+
+import (
+	"context"
+	"fmt"
+	"slices"
+)
+
+// failover takes the nodes of a subscription in turn.
+type failover struct {
+	nodes []*Client
+	index int
+	// failureCount is the number of failures since the last success. refusalCount counts the last ones that were not transient.
+	failureCount, refusalCount int
+	delays                     backoff
+}
+
+func newFailover(first *Client, fallbacks []*Client) failover {
+	return failover{nodes: slices.Concat([]*Client{first}, fallbacks)}
+}
+
+func (f *failover) getNode() *Client { return f.nodes[f.index] }
+
+func (f *failover) selectNextNode() { f.index = (f.index + 1) % len(f.nodes) }
+
+func (f *failover) recordSuccess() { f.failureCount, f.refusalCount, f.delays = 0, 0, backoff{} }
+
+// recordFailure selects the next node. It returns cause, with the URL of the failed node if there are several.
+func (f *failover) recordFailure(cause error) error {
+	defer f.selectNextNode()
+	if f.failureCount, f.refusalCount = f.failureCount+1, f.refusalCount+1; isTransient(cause) {
+		f.refusalCount = 0
+	}
+	if len(f.nodes) == 1 {
+		return cause
+	}
+	return fmt.Errorf("%s: %w", f.getNode().config.URL, cause)
+}
+
+// hasFailed reports whether every node has refused with an error that a retry cannot correct.
+func (f *failover) hasFailed() bool { return f.refusalCount >= len(f.nodes) }
+
+// waitForRetry sleeps once every node has failed again. It returns false if ctx ends first.
+func (f *failover) waitForRetry(ctx context.Context) bool {
+	return f.failureCount%len(f.nodes) != 0 || f.delays.waitForRetry(ctx)
+}
+
+// tryEachNode calls connect until it succeeds, at most once for each node.
+func (f *failover) tryEachNode(connect func(*Client) error) (err error) {
+	for range f.nodes {
+		cause := connect(f.getNode())
+		if cause == nil {
+			f.recordSuccess()
+			return nil
+		} else if cause = f.recordFailure(cause); err == nil {
+			err = cause
+		} else {
+			err = fmt.Errorf("%w; %w", err, cause)
+		}
+	}
+	return err
+}

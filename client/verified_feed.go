@@ -1,0 +1,311 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net/url"
+	"os"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/hillcrest-clearing/quorate/evidence"
+	"github.com/hillcrest-clearing/quorate/internal/upstream"
+	"github.com/hillcrest-clearing/quorate/internal/wait"
+)
+
+// attestationsPerLag is the number of attestations that a live feed requests in one maximal lag.
+const attestationsPerLag = 5
+
+// attestedHeads are the heads of a verified attestation.
+type attestedHeads struct {
+	heads []evidence.Position
+	proof livenessProof
+}
+
+// verifiedFeed reads evidence like a follower, and keeps none. It uses one node at a time, for as long as that keeps it live.
+type verifiedFeed struct {
+	nodes *failover
+	// timeoutShifts doubles the timeout of each node that is too slow to complete one fetch in it.
+	timeoutShifts []int
+	// file has the last epoch that a quorum has attested, or else the subscription's roster.
+	file     *evidence.RosterFile
+	attested attestedHeads
+	records  recordBuilder
+	// chains is nil before the first epoch of file is entered.
+	chains *epochChains
+	// proof is that of the last attestation that the sent lines cover.
+	proof   livenessProof
+	batches chan<- feedBatch
+}
+
+func newVerifiedFeed(options *SubscribeOptions, nodes *failover) *verifiedFeed {
+	return &verifiedFeed{
+		nodes: nodes, timeoutShifts: make([]int, len(nodes.nodes)), file: options.Roster.GetAdopted(), records: newRecordBuilder(*options),
+	}
+}
+
+func (f *verifiedFeed) getConnection() *upstream.Connection {
+	node := f.nodes.getNode()
+	return &upstream.Connection{OpenResponse: func(ctx context.Context, path string, parameters url.Values) (io.ReadCloser, error) {
+		return node.openDownload(ctx, path, parameters, nil, scanTimeouts)
+	}}
+}
+
+// limitRequest bounds a whole request, since a faulty node can send a little at a time.
+func (f *verifiedFeed) limitRequest(ctx context.Context, shift int) (context.Context, context.CancelFunc) {
+	timeout := f.file.Roster.ComputeMaxLag() << shift
+	cause := fmt.Errorf("the node has supplied no evidence within %s: %w", timeout, os.ErrDeadlineExceeded)
+	return context.WithTimeoutCause(ctx, timeout, cause)
+}
+
+// run sends the lines after position to batches until ctx ends or it has sent an error, and then closes batches.
+func (f *verifiedFeed) run(ctx context.Context, position Position, batches chan<- feedBatch) {
+	defer close(batches)
+	f.records.resetPosition(position)
+	f.chains, f.proof, f.batches = nil, livenessProof{}, batches
+	f.nodes.recordSuccess()
+	for {
+		err := f.followNode(ctx)
+		if f.proof = (livenessProof{}); ctx.Err() != nil {
+			return
+		} else if err == nil {
+			f.nodes.selectNextNode()
+			f.sendProgress(ctx, nil)
+			continue
+		}
+		_, isInvalid := errors.AsType[invalidPositionError](err)
+		if err = f.nodes.recordFailure(err); isInvalid || f.nodes.hasFailed() {
+			f.records.lines = append(f.records.lines, streamLine{err: err})
+			f.sendLines(ctx, nil)
+			return
+		}
+		f.sendProgress(ctx, err)
+		f.nodes.waitForRetry(ctx)
+	}
+}
+
+func (f *verifiedFeed) sendLines(ctx context.Context, retryCause error) {
+	select {
+	case f.batches <- feedBatch{lines: f.records.lines, proof: f.proof, retryCause: retryCause}:
+	case <-ctx.Done():
+	}
+	f.records.lines = nil
+}
+
+func (f *verifiedFeed) sendProgress(ctx context.Context, retryCause error) {
+	f.records.addProgress()
+	f.sendLines(ctx, retryCause)
+}
+
+// fetchRoster returns f.file with the node's later epochs, or the node's epochs if they roll it back. Neither is attested.
+func (f *verifiedFeed) fetchRoster(ctx context.Context) (*evidence.RosterFile, error) {
+	ctx, cancel := f.limitRequest(ctx, 0)
+	defer cancel()
+	offered, err := f.getConnection().FetchRoster(ctx)
+	if err != nil || f.file.IsRolledBackBy(offered) {
+		return offered, err
+	}
+	return f.file.MergeEpochs(offered)
+}
+
+// attestEpoch sets f.attested, and adopts the node's last epoch if a quorum runs it. An epoch that a restore has rolled back
+// verifies too, and can declare retained links lost.
+func (f *verifiedFeed) attestEpoch(ctx context.Context) error {
+	file, err := f.fetchRoster(ctx)
+	if err != nil {
+		return err
+	}
+	attested, err := f.fetchAttestation(ctx, file.Roster)
+	if err != nil {
+		return err
+	}
+	if f.attested = attested; file.Roster.GetDigest() != f.file.Roster.GetDigest() {
+		f.file, f.chains = file, nil
+	}
+	return nil
+}
+
+func (f *verifiedFeed) fetchAttestation(ctx context.Context, roster *evidence.Roster) (attestedHeads, error) {
+	attested := attestedHeads{proof: livenessProof{expiry: time.Now().Add(roster.ComputeMaxLag())}}
+	ctx, cancel := f.limitRequest(ctx, 0)
+	defer cancel()
+	signed, err := f.getConnection().FetchFreshAttestation(ctx, roster)
+	if err != nil {
+		return attested, err
+	}
+	for sender := range roster.Members {
+		attested.heads = append(attested.heads, signed.GetHead(sender))
+	}
+	return attested, nil
+}
+
+// listAttestedSequences returns the last used sequence of each member of any epoch.
+func (f *verifiedFeed) listAttestedSequences() Sequences {
+	sequences := Sequences{}
+	for _, file := range f.file.ListEpochs() {
+		heads := f.attested.heads
+		if file != f.file {
+			heads = f.file.FindEpoch(file.Roster.Epoch + 1).PreviousClosing.Heads
+		}
+		for sender, member := range file.Roster.Members {
+			sequences[member.Name] = max(sequences[member.Name], heads[sender].LastSequence)
+		}
+	}
+	for _, gap := range f.file.ListGaps() {
+		sequences[gap.Sender] = max(sequences[gap.Sender], gap.Last)
+	}
+	return sequences
+}
+
+// checkPosition requires that the position is not ahead of an attestation that was requested after it.
+func (f *verifiedFeed) checkPosition() error {
+	attested, sender := f.listAttestedSequences(), f.records.filter.Sender
+	if _, isKnown := attested[sender]; !isKnown && sender != "" {
+		return newInvalidPositionError("sender is %.64q, expected a member of an epoch of the roster", sender)
+	}
+	for sender, sequence := range f.records.position.After {
+		if last := attested[sender]; sequence > max(last, f.file.GetSequenceFloor()) {
+			return newInvalidPositionError("the position has sequence %d of %.64q, but a quorum attests only %d", sequence, sender, last)
+		}
+	}
+	return nil
+}
+
+// followNode returns nil if the feed is not live after one maximal lag. A faulty node can send a little of everything, so the nodes
+// take turns during a catch-up.
+func (f *verifiedFeed) followNode(ctx context.Context) error {
+	turnEnd := time.Now().Add(f.file.Roster.ComputeMaxLag())
+	for !f.proof.isValid() {
+		if time.Now().After(turnEnd) {
+			return nil
+		} else if err := f.attestEpoch(ctx); err != nil {
+			return err
+		} else if err := f.checkPosition(); err != nil {
+			return err
+		}
+		if isCovered, err := f.fetchAttestedLinks(ctx, turnEnd); !isCovered {
+			return err
+		}
+		f.confirmCoverage(ctx, f.attested)
+	}
+	f.timeoutShifts[f.nodes.index] = 0
+	return f.streamLinks(ctx)
+}
+
+// confirmCoverage follows the lines of all links of attested.
+func (f *verifiedFeed) confirmCoverage(ctx context.Context, attested attestedHeads) {
+	f.nodes.recordSuccess()
+	f.proof = attested.proof
+	f.sendProgress(ctx, nil)
+}
+
+// fetchAttestedLinks sends the lines of each epoch up to f.attested, in the order of their stamps. It stops after turnEnd.
+func (f *verifiedFeed) fetchAttestedLinks(ctx context.Context, turnEnd time.Time) (isCovered bool, _ error) {
+	if f.chains == nil {
+		f.chains = newEpochChains(f.file, 1, &f.records)
+	}
+	for {
+		isLast := f.chains.roster.Epoch == f.file.Roster.Epoch
+		ends := f.attested.heads
+		if !isLast {
+			ends = f.file.ListRetainedHeads(f.chains.roster.Epoch)
+		}
+		f.chains.setEnds(ends)
+		for fetch := f.chains.findStarts; ; fetch = f.chains.fetchLinks {
+			if err := f.runFetch(ctx, fetch); err != nil {
+				return false, err
+			} else if f.chains.isComplete() {
+				break
+			} else if len(f.records.lines) > 0 {
+				f.sendLines(ctx, nil)
+			}
+			if f.chains.hasFetched && time.Now().After(turnEnd) {
+				return false, nil
+			}
+		}
+		if f.sendLines(ctx, nil); isLast {
+			err := f.chains.checkHeads(ends)
+			return err == nil, err
+		}
+		f.chains.passGaps()
+		f.chains = newEpochChains(f.file, f.chains.roster.Epoch+1, &f.records)
+	}
+}
+
+func (f *verifiedFeed) runFetch(ctx context.Context, fetch func(context.Context, *upstream.Connection) error) error {
+	shift := &f.timeoutShifts[f.nodes.index]
+	ctx, cancel := f.limitRequest(ctx, *shift)
+	defer cancel()
+	err := fetch(ctx, f.getConnection())
+	if err != nil && ctx.Err() != nil {
+		*shift = min(*shift+1, upstream.MaxTimeoutShift)
+	}
+	return err
+}
+
+// streamLinks sends the lines of links as they arrive, while f.proof is valid. So a node can change the order across
+// senders only within the maximal lag, as a live member can.
+func (f *verifiedFeed) streamLinks(ctx context.Context) error {
+	const queuedFrameCount = 4
+	var tasks sync.WaitGroup
+	defer tasks.Wait()
+	stream, end := context.WithCancelCause(ctx)
+	defer end(nil)
+	roster, heights := f.file.Roster, f.chains.listStreamHeights()
+	frames, attestations := make(chan []evidence.Delivery, queuedFrameCount), make(chan attestedHeads, attestationsPerLag)
+	tasks.Go(func() {
+		end(cmp.Or(f.getConnection().ReadLinks(stream, roster, heights, true, func(links []evidence.Delivery) bool {
+			return sendValue(stream, frames, links)
+		}), errors.New("the node has ended the stream of the epoch")))
+	})
+	tasks.Go(func() {
+		for wait.ForDuration(stream, roster.ComputeMaxLag()/attestationsPerLag) {
+			if attested, err := f.fetchAttestation(stream, roster); err != nil {
+				end(err)
+			} else {
+				sendValue(stream, attestations, attested)
+			}
+		}
+	})
+	// uncovered has the attestations after that of f.proof, oldest first.
+	var uncovered []attestedHeads
+	for expiry := time.NewTimer(0); ; {
+		expiry.Reset(f.proof.getRemainingTime())
+		var links []evidence.Delivery
+		select {
+		case links = <-frames:
+		case attested := <-attestations:
+			uncovered = append(uncovered, attested)
+		case <-expiry.C:
+		case <-stream.Done():
+			return context.Cause(stream)
+		}
+		if !f.proof.isValid() {
+			return fmt.Errorf("the feed lacks a quorum's attestation of the last %s, or links that it names", roster.ComputeMaxLag())
+		} else if err := f.chains.extendChains(links); err != nil {
+			return err
+		} else if len(f.records.lines) > 0 {
+			f.sendLines(ctx, nil)
+		}
+		for ; len(uncovered) > 0 && f.chains.coversHeads(uncovered[0].heads); uncovered = slices.Delete(uncovered, 0, 1) {
+			if err := f.chains.checkHeads(uncovered[0].heads); err != nil {
+				return err
+			}
+			f.confirmCoverage(ctx, uncovered[0])
+		}
+	}
+}
+
+// sendValue returns false if ctx ends first.
+func sendValue[T any](ctx context.Context, channel chan<- T, value T) bool {
+	select {
+	case channel <- value:
+		return true
+	case <-ctx.Done():
+		return false
+	}
+}

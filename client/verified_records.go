@@ -1,0 +1,100 @@
+package client
+
+import (
+	"bytes"
+	"cmp"
+	"slices"
+	"strings"
+
+	"github.com/hillcrest-clearing/quorate/evidence"
+)
+
+// recordBuilder turns verified links into the lines that a node's stream has for them.
+type recordBuilder struct {
+	// filter has Topic among its Topics.
+	filter SubscribeOptions
+	// position is after lines and passed. Its Checksums are those of the start.
+	position Position
+	lines    []streamLine
+	// passed has the last omitted record of each sender since the last progress line.
+	passed map[string]RecordChecksum
+}
+
+func newRecordBuilder(filter SubscribeOptions) recordBuilder {
+	filter.Topics = slices.DeleteFunc(slices.Concat(filter.Topics, []string{filter.Topic}), func(topic string) bool { return topic == "" })
+	return recordBuilder{filter: filter}
+}
+
+func (b *recordBuilder) resetPosition(position Position) {
+	b.position, b.lines, b.passed = position, nil, map[string]RecordChecksum{}
+}
+
+func (b *recordBuilder) selectsSender(name string) bool {
+	return b.filter.Sender == "" || b.filter.Sender == name
+}
+
+func (b *recordBuilder) selectsRecord(record *evidence.Record) bool {
+	filter := &b.filter
+	hasTopic := len(filter.Topics) == 0 && filter.TopicPrefix == "" || slices.Contains(filter.Topics, record.Topic) ||
+		filter.TopicPrefix != "" && strings.HasPrefix(record.Topic, filter.TopicPrefix)
+	return hasTopic && (filter.Key == "" || filter.Key == record.GetKey()) &&
+		(filter.FromTime == nil || record.Interval.Latest >= *filter.FromTime)
+}
+
+// findChecksum returns that of the record of sender at the position, if it is known.
+func (b *recordBuilder) findChecksum(sender string) (checksum uint64, isKnown bool) {
+	last := b.position.Checksums[sender]
+	return last.Checksum, last.Sequence == b.position.After[sender] && last.Checksum != 0
+}
+
+// addBatch adds the selected records of link that follow the position.
+func (b *recordBuilder) addBatch(roster *evidence.Roster, link *evidence.Link) (mismatch error) {
+	batch := link.GetBatch()
+	sender := roster.Members[batch.Sender].Name
+	after := b.position.After[sender]
+	checksum, hasChecksum := b.findChecksum(sender)
+	err := evidence.ScanPayload(batch.Payload, func(index int, bulletin evidence.Bulletin) bool {
+		switch record := roster.BuildRecord(link, index, &bulletin); {
+		case record.Sequence == after && hasChecksum && ComputeChecksum(&record) != checksum:
+			mismatch = newInvalidPositionError("the position names another record than %s sequence %d of the group", sender, after)
+		case record.Sequence <= after:
+		case b.selectsRecord(&record):
+			record.Body = bytes.Clone(record.Body) // A record that the consumer keeps must not keep its frame.
+			b.lines = append(b.lines, streamLine{Event: Event{Record: &record}})
+		default:
+			b.passed[sender] = RecordChecksum{Sequence: record.Sequence, Checksum: ComputeChecksum(&record)}
+		}
+		return mismatch == nil
+	})
+	if err != nil || mismatch != nil {
+		return cmp.Or(err, mismatch)
+	}
+	b.position.After[sender] = max(after, batch.GetLastSequence())
+	return nil
+}
+
+// addGaps reports those of gaps that follow the position. No interval in them ends after end.
+func (b *recordBuilder) addGaps(end evidence.Time, gaps ...evidence.Gap) {
+	lost, hasNewGap := Sequences{}, false
+	for _, gap := range gaps {
+		if !b.selectsSender(gap.Sender) || gap.Last <= b.position.After[gap.Sender] {
+			continue
+		}
+		b.position.After[gap.Sender], hasNewGap = gap.Last, true
+		if gap.PrecedesMembership || b.filter.FromTime != nil && end < *b.filter.FromTime {
+			b.passed[gap.Sender] = RecordChecksum{Sequence: gap.Last}
+		} else {
+			lost[gap.Sender] = gap.Last
+		}
+	}
+	if hasNewGap {
+		b.addProgress()
+	}
+	if len(lost) > 0 {
+		b.lines = append(b.lines, streamLine{lost: lost})
+	}
+}
+
+func (b *recordBuilder) addProgress() {
+	b.lines, b.passed = append(b.lines, streamLine{passed: b.passed}), map[string]RecordChecksum{}
+}

@@ -1,0 +1,119 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"net/http"
+	"time"
+
+	"github.com/hillcrest-clearing/quorate/internal/wait"
+)
+
+// feedBatch is what the goroutine of a verifiedFeed passes to its subscription.
+type feedBatch struct {
+	lines []streamLine
+	// proof is that of the last attestation that the lines so far cover.
+	proof livenessProof
+	// retryCause is nil, or has ended the use of a node.
+	retryCause error
+}
+
+// livenessProof lasts for one maximal lag from the request of an attestation. The zero value has expired.
+type livenessProof struct{ expiry time.Time }
+
+// getRemainingTime also reads the wall clock, since the monotonic one stops while the host is suspended.
+func (p livenessProof) getRemainingTime() time.Duration {
+	now := time.Now()
+	return min(p.expiry.Sub(now), p.expiry.Round(0).Sub(now))
+}
+
+func (p livenessProof) isValid() bool { return p.getRemainingTime() > 0 }
+
+// invalidPositionError is verified, so no other node is asked.
+type invalidPositionError struct{ *Problem }
+
+func (e invalidPositionError) Unwrap() error { return e.Problem }
+
+func newInvalidPositionError(format string, arguments ...any) error {
+	return invalidPositionError{&Problem{Status: http.StatusGone, Code: CodePositionInvalid, Detail: fmt.Sprintf(format, arguments...)}}
+}
+
+// feedRun is the connection of a verified subscription: one run of its verifiedFeed.
+type feedRun struct {
+	cancel  context.CancelFunc
+	batches chan feedBatch
+	// proof is that of the last received batch.
+	proof livenessProof
+}
+
+// Close returns once the goroutine has ended.
+func (r *feedRun) Close() error {
+	r.cancel()
+	for range r.batches {
+	}
+	return nil
+}
+
+// startVerifiedFeed requires that one node has a roster of the cluster.
+func (s *Subscription) startVerifiedFeed() error {
+	if err := s.options.Roster.Verify(); err != nil {
+		return fmt.Errorf("the subscription's roster: %w", err)
+	}
+	position, cluster := &s.options.Position, s.options.Roster.Roster.ClusterID.String()
+	if position.After == nil {
+		return errors.New("the position has only a cursor, which cannot be verified: start after sequences, or at a time")
+	} else if position.Cluster != "" && position.Cluster != cluster {
+		return newInvalidPositionError("the position is of cluster %.64s, but the roster is of cluster %s", position.Cluster, cluster)
+	}
+	position.Cluster, s.verified = cluster, newVerifiedFeed(&s.options, &s.nodes)
+	err := s.nodes.tryEachNode(func(*Client) error {
+		_, err := s.verified.fetchRoster(s.ctx)
+		return err
+	})
+	if err != nil || !s.options.FromNow {
+		return err
+	}
+	for err := s.verified.attestEpoch(s.ctx); err != nil; err = s.verified.attestEpoch(s.ctx) {
+		if err = s.nodes.recordFailure(err); s.nodes.hasFailed() || s.ctx.Err() != nil {
+			return err
+		}
+		s.client.config.HandleRetry(err)
+		s.nodes.waitForRetry(s.ctx)
+	}
+	maps.Copy(position.After, s.verified.listAttestedSequences())
+	return nil
+}
+
+// readVerifiedEvent is ReadEvent with a roster. Live is evaluated here, since an event may have waited for a slow consumer.
+func (s *Subscription) readVerifiedEvent() (Event, error) {
+	const queuedBatchCount = 2
+	run, isRunning := s.connection.(*feedRun)
+	if !isRunning {
+		ctx, cancel := context.WithCancel(s.ctx)
+		run = &feedRun{cancel: cancel, batches: make(chan feedBatch, queuedBatchCount)}
+		s.connection = run
+		go s.verified.run(ctx, s.GetPosition(), run.batches)
+	}
+	for {
+		for len(s.pendingLines) == 0 {
+			batch, _ := wait.ForValue(s.ctx, run.batches)
+			if s.ctx.Err() != nil {
+				return Event{}, s.ctx.Err()
+			} else if batch.retryCause != nil {
+				s.client.config.HandleRetry(batch.retryCause)
+			}
+			s.pendingLines, run.proof = batch.lines, batch.proof
+		}
+		line := &s.pendingLines[0]
+		s.pendingLines = s.pendingLines[1:]
+		if event, isNew, err := s.applyLine(line); err != nil {
+			s.closeConnection()
+			return Event{}, err
+		} else if isNew {
+			event.Live = run.proof.isValid()
+			return event, nil
+		}
+	}
+}
