@@ -20,4 +20,6 @@ as after a start from a checkpoint. A faulty member can delay a jump, but the lo
 **Cost.** 62 bytes of row and an index entry for each link of a hole, and one rebuild of that epoch's index after the declaration. Each hole in the open epoch restarts the engine:
 four test nodes passed two holes, recovered and served every other bulletin in 19 s on a loaded host.
 
-**Open.** A damaged head of the open epoch has no later link to continue at, and the restore guard waits for it. `restore_without` then loses only that run of links.
+**A damaged head** of the open epoch has no later link to continue at, and the restore guard waited for it. If no member supplies it, its holder starts its engine from its last intact link, without that sender's locks.
+It does so only while it counts as having lost votes, so that is the state of an older backup, which the rejoin already allows for. Making the guard ignore such a head would have changed a voting rule.
+The links then lie beyond the closing, as those of a left-out member do.

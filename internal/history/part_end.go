@@ -43,8 +43,21 @@ func (p *Part) setEnd(adopted *evidence.RosterFile, gaps []evidence.Gap, senders
 			end.innerGaps = append(end.innerGaps, gap)
 		}
 	}
-	p.Store.SetLosses(end.losses)
+	p.Store.SetLosses(slices.Concat(end.losses, p.listLinksBeyondClosing(end.closing)))
 	p.end.Store(end)
+}
+
+// listLinksBeyondClosing returns the links above its base that the store has beyond the heads of closing. No peer repairs those.
+func (p *Part) listLinksBeyondClosing(closing *evidence.Closing) (beyond []evidence.Loss) {
+	for member, head := range p.Store.GetHeads() {
+		after := closing.Heads[member]
+		if after.Height = max(after.Height, p.Store.GetSkippedHeight(member)); after.Height < head.Height {
+			beyond = append(beyond, evidence.Loss{
+				Sender: p.File.Roster.Members[member].Name, After: after, LastHeight: head.Height, LastSequence: head.LastSequence,
+			})
+		}
+	}
+	return beyond
 }
 
 // addUndeclaredGaps lowers the heads of end to those of the store.

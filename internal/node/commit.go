@@ -6,6 +6,7 @@ import (
 	"errors"
 	"time"
 
+	"github.com/hillcrest-clearing/quorate/evidence"
 	"github.com/hillcrest-clearing/quorate/internal/broadcast"
 	"github.com/hillcrest-clearing/quorate/internal/broadcast/election"
 	"github.com/hillcrest-clearing/quorate/internal/nodeerror"
@@ -22,15 +23,18 @@ func (n *Node) runEngines(ctx context.Context) {
 	if !n.successors.confirmEpoch(ctx) {
 		return
 	}
+	var intactHeads map[int]evidence.Head
 	for lastMessage := ""; ; {
-		err := n.runEngine(ctx)
-		if ctx.Err() != nil {
+		err := n.runEngine(ctx, intactHeads)
+		if intactHeads = nil; ctx.Err() != nil {
 			return
 		} else if errors.Is(err, errForgottenVote) {
 			n.logger.Warn("the node repeats its rejoin", "cause", err)
 			continue
 		} else if hole, isHole := errors.AsType[*holeError](err); isHole {
-			if err := n.store.CommitAcrossHoles(hole.links, true); err != nil { // The next engine reports a failed disk.
+			if intactHeads = hole.IntactHeads; len(hole.LinksAboveHoles) == 0 {
+				continue
+			} else if err := n.store.CommitAcrossHoles(hole.LinksAboveHoles, true); err != nil { // The next engine reports a failed disk.
 				n.logger.Warn("the links above a hole are not stored", "error", err)
 			}
 			continue
@@ -48,7 +52,8 @@ func (n *Node) runEngines(ctx context.Context) {
 }
 
 // runEngine starts an engine from the disk, and serves its writes until one fails or ctx ends.
-func (n *Node) runEngine(ctx context.Context) error {
+// intactHeads is that of a repair.Restart.
+func (n *Node) runEngine(ctx context.Context, intactHeads map[int]evidence.Head) error {
 	// No vote leaves from here on, so the wait before a rejoin overlaps the search for a checkpoint.
 	startedAt := n.driver.readNow()
 	state, err := n.recoverStore(ctx)
@@ -56,8 +61,11 @@ func (n *Node) runEngine(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	n.closer.setReadyLocks(state.Links)
 	audit := startVoteAudit(n.superblock, n.history.ListParts()[n.roster.Epoch-1].File, n.self, &state, n.closer.getPreparedTerms)
+	if !n.getVoterState().HasAllVotes() {
+		lowerHeads(&state, intactHeads)
+	}
+	n.closer.setReadyLocks(state.Links)
 	config := broadcast.Config{
 		Roster: n.roster, Self: n.self, Signer: n.driver.key, Lottery: election.NewLottery(n.roster, n.self, n.driver.key),
 		VoterState: n.getVoterState(), IsCopy: n.superblock.IsCopy(), SkippedPeers: n.listSkippedPeers(),
@@ -89,8 +97,8 @@ func (n *Node) runCommits(ctx context.Context, audit *voteAudit) (err error) {
 			err = ctx.Err()
 		case <-n.driver.writeSignal:
 			err = n.commitWrite(audit)
-		case links := <-n.linksAboveHoles:
-			err = &holeError{links: links}
+		case restart := <-n.restarts:
+			err = &holeError{restart}
 		case <-probes.C:
 			if n.counter.Read()-n.writeWatch.endedAt >= probeInterval/2 {
 				err = n.writeWatch.timeWrite(n.counter, n.store.ProbeDisk)

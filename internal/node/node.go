@@ -84,8 +84,8 @@ type Node struct {
 	backfiller  *backfiller
 	successors  *successorFetcher
 	queries     *peerQueries
-	// linksAboveHoles passes the links at which the chains continue to the goroutine that commits.
-	linksAboveHoles chan []evidence.Delivery
+	// restarts passes the requests of repairs to the goroutine that commits.
+	restarts chan repair.Restart
 	// isClosed is true once the node is about to be replaced.
 	isClosed *atomic.Bool
 
@@ -120,7 +120,7 @@ func openNode(service *Service, settings *config.Node) (_ *Node, err error) {
 	node.backfiller = newBackfiller(node)
 	node.successors = newSuccessorFetcher(node)
 	node.queries = &peerQueries{node: node, supplier: newSupplier(node)}
-	node.repairs, node.linksAboveHoles = node.newRepairLoop(), make(chan []evidence.Delivery, 1)
+	node.repairs, node.restarts = node.newRepairLoop(), make(chan repair.Restart, 1)
 	node.checkpoints = newCheckpointDriver(node, settings.NodeKey)
 	node.tree = newTreeDriver(node)
 	node.disperser = newDisperser(node)

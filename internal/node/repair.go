@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/hillcrest-clearing/quorate/evidence"
+	"github.com/hillcrest-clearing/quorate/internal/broadcast"
 	"github.com/hillcrest-clearing/quorate/internal/history"
 	"github.com/hillcrest-clearing/quorate/internal/repair"
 	"github.com/hillcrest-clearing/quorate/internal/store"
@@ -30,9 +31,13 @@ func (n *Node) newRepairLoop() *repair.Loop {
 		},
 		IsReachable: func(peer int) bool { return n.network.IsReachable(peer) },
 		HasEngine:   func() bool { return n.driver.state.Load().generation > 0 },
-		RestartEngine: func(links []evidence.Delivery) {
+		MayLowerHead: func(sender int, height uint64) (isAbove bool) {
+			n.driver.inspectEngine(func(engine *broadcast.Engine) { isAbove = engine.GetStreamStatus(sender).Head.Height > height })
+			return isAbove && !n.getVoterState().HasAllVotes()
+		},
+		RestartEngine: func(restart repair.Restart) {
 			select {
-			case n.linksAboveHoles <- links:
+			case n.restarts <- restart:
 			default: // The loop finds the hole again.
 			}
 		},
@@ -73,10 +78,20 @@ func (n *Node) adoptArchive(ctx context.Context, state store.State) (store.State
 	return n.store.Recover()
 }
 
-// holeError ends an engine whose store continues above holes, with links.
-type holeError struct{ links []evidence.Delivery }
+// holeError ends an engine for a repair.Restart.
+type holeError struct{ repair.Restart }
 
-func (*holeError) Error() string { return "no member has the links above a head" }
+func (*holeError) Error() string { return "no member has the links at or above a head" }
+
+// lowerHeads replaces the heads of state that intactHeads has, and removes the locks above them.
+func lowerHeads(state *store.State, intactHeads map[int]evidence.Head) {
+	state.Heads, state.Certified, state.Links = slices.Clone(state.Heads), slices.Clone(state.Certified), slices.Clone(state.Links)
+	for sender, head := range intactHeads {
+		state.Heads[sender] = head
+		state.Certified = slices.DeleteFunc(state.Certified, func(lock evidence.Delivery) bool { return lock.Ready.Sender == sender })
+		state.Links = slices.DeleteFunc(state.Links, func(lock *evidence.Link) bool { return lock.Ready.Sender == sender })
+	}
+}
 
 // closedStores is a repair.ClosedEpochs.
 type closedStores struct {

@@ -3,6 +3,7 @@ package repair
 import (
 	"context"
 	"errors"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -156,6 +157,10 @@ func (l *Loop) pollOpenEpoch(ctx context.Context, e *epoch) (hasAdvanced bool, e
 		l.polledHeights, l.hasFoundHole = nil, l.hasFoundHole && !state.Live
 		return false, nil
 	}
+	if heads := l.findUnsuppliedHeads(ctx, e); len(heads) > 0 {
+		l.RestartEngine(Restart{IntactHeads: heads})
+		return false, nil
+	}
 	heights := l.listStalledHeights(e)
 	if !asksForLinks(heights) {
 		return false, nil
@@ -174,10 +179,38 @@ func (l *Loop) pollOpenEpoch(ctx context.Context, e *epoch) (hasAdvanced bool, e
 	}
 	links, err := e.fetch(ctx, above)
 	if links = selectFirstRuns(e.File.Roster, above, links); len(links) > 0 {
-		l.RestartEngine(links)
+		l.RestartEngine(Restart{LinksAboveHoles: links})
 		l.polledHeights, l.hasFoundHole = nil, true
 	}
 	return false, err
+}
+
+// findUnsuppliedHeads returns a Restart.IntactHeads if the engine must lower one of them. A damaged head has no later link
+// at which a chain could continue, so the other members of a restored group would wait for it forever.
+func (l *Loop) findUnsuppliedHeads(ctx context.Context, e *epoch) map[int]evidence.Head {
+	heads, heights := e.Store.FindIntactHeads(ctx), e.newEmptyFetch()
+	needsRestart := func() bool {
+		mayLower := func(sender int) bool { return l.MayLowerHead(sender, heads[sender].Height) }
+		return slices.ContainsFunc(slices.Collect(maps.Keys(heads)), mayLower)
+	}
+	if !needsRestart() {
+		return nil
+	}
+	for sender, head := range heads {
+		heights[sender] = head.Height
+	}
+	offers := l.surveyPeers(ctx, e, heights, l.Peers)
+	maps.DeleteFunc(heads, func(sender int, _ evidence.Head) bool {
+		return offers.isUnknown[sender] || offers.lowestHeights[sender] != noHeight
+	})
+	if !needsRestart() {
+		return nil
+	}
+	for sender, head := range heads {
+		l.Logger.Warn("no member has the last links of a sender: the node continues without them",
+			"sender", e.File.Roster.Members[sender].Name, "last_sequence", head.LastSequence)
+	}
+	return heads
 }
 
 // listStalledHeights returns the height of each head that has not moved since the previous call.

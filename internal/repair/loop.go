@@ -39,10 +39,20 @@ type Config struct {
 	GetHealth   func() health.State
 	// HasEngine is false until the node has decided where its stores start, and while its disk fails.
 	HasEngine func() bool
-	// RestartEngine stops the engine, and starts another after Store.CommitAcrossHoles of links. It does not wait.
-	RestartEngine func(links []evidence.Delivery)
-	Closed        ClosedEpochs
-	Logger        *slog.Logger
+	// RestartEngine stops the engine, and starts another. It does not wait.
+	RestartEngine func(Restart)
+	// MayLowerHead reports whether the member has lost votes, and its engine has a link of sender above height.
+	MayLowerHead func(sender int, height uint64) bool
+	Closed       ClosedEpochs
+	Logger       *slog.Logger
+}
+
+// Restart is how the next engine differs from the store.
+type Restart struct {
+	// LinksAboveHoles is empty, or an argument of Store.CommitAcrossHoles.
+	LinksAboveHoles []evidence.Delivery
+	// IntactHeads replaces, by sender, the heads that no member can supply. The member then acts as if its backup were older.
+	IntactHeads map[int]evidence.Head
 }
 
 // ClosedEpochs writes to the stores of closed epochs. It logs its own errors.

@@ -94,7 +94,8 @@ func (l *Loop) surveyPeers(ctx context.Context, e *epoch, heights []uint64, peer
 	if !asksForLinks(heights) {
 		return result
 	}
-	query, answers := Query{Part: e.Part, Heights: heights, IsProbe: len(peers) == 1 && len(l.Peers) > 1}.Append(nil), make([][]byte, len(peers))
+	query := Query{Part: e.Part, Heights: heights, IsProbe: len(peers) == 1 && len(l.Peers) > 1}.Append(nil)
+	answers := make([][]byte, len(peers))
 	var queries sync.WaitGroup
 	for index, peer := range peers {
 		queries.Go(func() { answers[index] = l.AskPeer(ctx, peer, query) })

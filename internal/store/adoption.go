@@ -207,7 +207,7 @@ func (d *adopter) checkChains(file *adoptedFile) error {
 		end := d.Ends[sender]
 		isOther := last.Ready.Height == end.Height && end.Digest != evidence.Digest{} && last.Ready.Digest != end.Digest
 		if isOther || last.Ready.Height > end.Height {
-			return fmt.Errorf("its link at height %d of %s does not lead to the last one, at height %d", last.Ready.Height, name, end.Height)
+			return fmt.Errorf("its link at height %d of %s does not lead to the end at height %d", last.Ready.Height, name, end.Height)
 		}
 	}
 	return nil

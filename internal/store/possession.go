@@ -2,6 +2,7 @@ package store
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"io/fs"
 	"slices"
@@ -131,4 +132,20 @@ func (s *Store) describeHole(hole Hole) (_ evidence.Loss, isKnown bool) {
 	}
 	loss.After.LastSequence = s.starts.getSequence(sender)
 	return loss, true
+}
+
+// FindIntactHeads returns, for each sender whose head is damaged, the head of its last link that the store can supply.
+func (s *Store) FindIntactHeads(ctx context.Context) map[int]evidence.Head {
+	heads, reader := map[int]evidence.Head{}, s.NewLinkReader()
+	for _, hole := range s.ListDamage() {
+		if hole.LastHeight != s.GetHead(hole.Sender).Height {
+			continue
+		}
+		if loss, isKnown := s.describeHole(hole); isKnown && loss.After.Height == 0 {
+			heads[hole.Sender] = evidence.Head{Position: loss.After}
+		} else if link, err := reader.ReadLink(ctx, hole.Sender, loss.After.Height); isKnown && err == nil {
+			heads[hole.Sender] = link.GetHead()
+		}
+	}
+	return heads
 }
