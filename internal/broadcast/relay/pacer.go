@@ -78,7 +78,12 @@ func (p *pacer) recordQuorumTime(elapsed, transferTime time.Duration, size int64
 		// The shards of small blocks in quick succession would fill every uplink, and leave nothing to the time rounds.
 		p.pausedUntil = member.Now.Counter + min(elapsed, targetTime-elapsed)
 	}
-	switch linkTime := transferTime - 4*member.Load.ProcessorDelay; {
+	linkTime := transferTime - 4*member.Load.ProcessorDelay - 2*member.Now.Time.GetWidth()
+	if member.IsBusy() {
+		// The forwarders may wait far longer than this member, so only the measurement of the links counts.
+		linkTime = min(linkTime, time.Duration(size)*local.SpreadCopyCount*member.GetByteTime())
+	}
+	switch {
 	case linkTime > targetTime:
 		// A slow block far below the limit may be due to one stall, so it has a bounded effect.
 		p.byteLimit = max(min(p.byteLimit, size)*int64(targetTime)/int64(linkTime)*3/4, p.byteLimit/8, minBlockBytes)
@@ -114,7 +119,7 @@ func (p *pacer) computeBlockTime(inFlight []*tally, queuedBytes int64, isGroupRe
 		if len(inFlight) < maxCount && queuedBytes >= max(p.byteLimit, maxBlockBytes/2) {
 			return earliest
 		}
-		if len(inFlight) < maxDistantBlockCount && member.IsDistant() {
+		if len(inFlight) < maxDistantBlockCount && member.IsDistant() && !member.IsBusy() {
 			// Only the round trip may overlap. The rest of the time to a quorum is work.
 			return max(earliest, p.lastBlockAt+max(member.Distance/3, p.quorumTime-member.Distance))
 		}

@@ -11,7 +11,7 @@ func TestBusyProcessorsShrinkNoBlock(t *testing.T) {
 		p := pacer{member: roletest.New(t, memberCount).Member}
 		p.startTerm()
 		elapsed := p.member.Timing.AnswerWindow / 2
-		p.member.Load.ProcessorDelay = elapsed / 4
+		p.member.Load.ProcessorDelay = elapsed / 10
 		for range 10 {
 			p.recordQuorumTime(elapsed, elapsed, p.byteLimit)
 		}

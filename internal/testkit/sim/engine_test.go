@@ -70,7 +70,12 @@ func (n *testedNode) startEngine() {
 	}
 }
 
+// advanceTime skips no tick, since the host would seem busy, unless duration is long enough to count as a pause.
 func (n *testedNode) advanceTime(duration time.Duration) {
+	const tickInterval = 20 * time.Millisecond
+	for ; duration > tickInterval && duration <= n.Limits.BlockLifetime/2; duration -= tickInterval {
+		n.advanceTime(tickInterval)
+	}
 	n.elapsed += duration
 	n.engine.Tick(n.readNow())
 	n.flush()

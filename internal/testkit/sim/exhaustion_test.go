@@ -60,10 +60,7 @@ func TestEmptyReplyStartsNoPassOverTheAnswers(t *testing.T) {
 	claim := &wire.Heads{Heights: make([]uint64, node.GetMemberCount())}
 	claim.Heights[senderMember] = 100
 	node.receive(otherMember, claim)
-	for range 5 {
-		// A longer step would count as a late timer.
-		node.advanceTime(20 * time.Millisecond)
-	}
+	node.advanceTime(100 * time.Millisecond)
 	takeMessage[*wire.Fetch](node)
 	node.receive(relayMember, &wire.Supply{Purpose: wire.PurposePush, Locks: node.buildLocks(link)})
 	node.receive(otherMember, &wire.Supply{Purpose: wire.PurposeCatchUp})

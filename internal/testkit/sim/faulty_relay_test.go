@@ -224,7 +224,7 @@ func TestFalseArrivalTimesBackdateNoLink(t *testing.T) {
 
 // The checker fails if the batch is both delivered and reported as dropped, or delivered after its deadline.
 func TestHiddenLinkOfAnExpiredBatchIsDeliveredOrDropped(t *testing.T) {
-	const lifetime, step = 100 * time.Millisecond, 10 * time.Millisecond
+	const step = 10 * time.Millisecond
 	outcomes := map[bool]int{}
 	for delay := time.Duration(0); delay < time.Second; delay += step {
 		a := startRelayAttack(t)
@@ -236,6 +236,8 @@ func TestHiddenLinkOfAnExpiredBatchIsDeliveredOrDropped(t *testing.T) {
 				return isBatch
 			})
 		}
+		// The deadline precedes or follows the change of relay.
+		lifetime := 5*step + delay%(11*step)
 		head, batch := sender.disk.heads[sender.member], a.interceptBatch(sender, a.getTrueTime().Add(lifetime))
 		lock := a.requireLock(head, batch)
 		a.requireNoViolation(t, func() {

@@ -57,11 +57,9 @@ func TestBacklogReplacesNoRunOfHonestRelays(t *testing.T) {
 	g.network.byteTime = 150 * time.Nanosecond
 	initialCount := g.hosts[0].getCounters().TermChanges
 	g.runFor(4 * time.Second)
-	var violation error
 	if count := g.hosts[0].getCounters().TermChanges - initialCount; count > maxChangeCount {
-		violation = fmt.Errorf("%d honest relays were replaced, expected at most %d", count, maxChangeCount)
+		t.Errorf("%d honest relays were replaced, expected at most %d", count, maxChangeCount)
 	}
-	knownbug.ExpectFailure(t, "K26", violation)
 }
 
 // At 1,000 members on 32 cores, a message to every peer takes each host about a fifth of a time round's validity.
