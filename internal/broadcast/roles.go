@@ -28,6 +28,7 @@ type roles struct {
 	rejoin    *rejoin.Rejoin
 	reporter  *rejoin.Reporter
 	fetcher   *catchup.Fetcher
+	follower  *catchup.Follower
 	supplier  *catchup.Supplier
 	finisher  *catchup.Finisher
 	poll      *catchup.Poll
@@ -53,6 +54,7 @@ func newRoles(config Config, heads []evidence.Head, locks durable.Locks, now Now
 	merger := voter.Merger{State: r.state}
 	r.fetcher = catchup.NewFetcher(member, writes, r.state, r.absorbFetchedLinks)
 	r.fetcher.GetFetchHeight = r.state.GetHeldLinks().GetFetchHeight
+	r.follower = catchup.NewFollower(r.fetcher, r.canRelay)
 	r.supplier = catchup.NewSupplier(member, writes, r.state, r.isVoting)
 	r.supplier.Stored = voter.StoredChains{State: r.state}
 	r.poll = catchup.NewPoll(member, r.state, r.fetcher.RecordClaim)
@@ -140,7 +142,11 @@ func (r *roles) routeMessage(from int, message wire.Message) {
 		r.poll.HandleAnnouncement(from, message)
 		r.supplier.HandleAnnouncement(from, message)
 	case *wire.Fetch:
-		r.supplier.HandleFetch(from, message)
+		if message.Purpose == wire.PurposeFollow {
+			r.supplier.HandleFollowFetch(from, message, r.follower.IsFollowing())
+		} else {
+			r.supplier.HandleFetch(from, message)
+		}
 	case *wire.Supply:
 		r.handleSupply(from, message)
 	case *wire.ProgressRequest:
@@ -239,7 +245,7 @@ func (r *roles) handleSupply(from int, supply *wire.Supply) {
 		unlocked = r.state.ListUnlockedEntries(supply.Deliveries)
 	}
 	r.state.GetHeldLinks().RecordReply(supply.Deliveries, from, r.member.Roster.GetFaultBound()+1)
-	hasAdvanced := r.fetcher.HandleSupply(from, supply)
+	hasAdvanced := r.follower.HandleSupply(from, supply)
 	if r.ledger.RecordSupplier(from); !hasAdvanced {
 		return
 	}
@@ -274,6 +280,7 @@ func (r *roles) HandleLocked(link *evidence.Link, certificate *evidence.Certific
 
 // HandleConfirmed implements voter.Listener.
 func (r *roles) HandleConfirmed(link *evidence.Link) {
+	r.follower.HandleDelivery()
 	r.witness.HandleDelivery()
 	if link.Ready.Sender == r.member.Self {
 		r.sender.HandleConfirmed(link)
@@ -315,6 +322,7 @@ func (r *roles) tick() {
 	r.supplier.Tick()
 	r.sequencer.Tick()
 	r.fetcher.Tick()
+	r.follower.Tick()
 	r.election.Tick()
 	if !r.canVote() {
 		r.poll.Reset()
@@ -328,6 +336,7 @@ func (r *roles) tick() {
 // finishInput lets the sequencer, the election, the voter and the relay react to an input.
 func (r *roles) finishInput() {
 	r.sequencer.FinishInput()
+	r.supplier.Run()
 	r.witness.Run()
 	for r.election.Update() {
 		current := r.election.GetRelays().Current

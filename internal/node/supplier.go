@@ -24,8 +24,7 @@ const (
 	// maxIdleShareCount bounds the number of parts while the peers together stay below that rate.
 	// A thousandth of it is too little for a node to catch up under load.
 	maxIdleShareCount = catchup.MaxShareCount
-	// minReplyCharge is the least size at which a reply is charged, for the seek that it takes.
-	minReplyCharge = 16 << 10
+	minReplyCharge    = catchup.MinReplyCharge
 )
 
 // supplier answers fetches from the disk. Nothing is queued for a peer but its latest fetch.

@@ -97,12 +97,14 @@ const (
 	PurposePush Purpose = iota
 	// PurposeCatchUp asks for one reply.
 	PurposeCatchUp
+	// PurposeFollow asks for one reply, once the receiver has delivered a link above the heights.
+	PurposeFollow
 )
 
 func readPurpose(reader *codec.Reader, minimum Purpose) Purpose {
 	purpose := Purpose(reader.ReadUint8())
-	if purpose < minimum || purpose > PurposeCatchUp {
-		reader.Failf("purpose is %d, expected %d to %d", purpose, minimum, PurposeCatchUp)
+	if purpose < minimum || purpose > PurposeFollow {
+		reader.Failf("purpose is %d, expected %d to %d", purpose, minimum, PurposeFollow)
 	}
 	return purpose
 }

@@ -176,7 +176,7 @@ func TestMalformedMessageIsRejected(t *testing.T) {
 		{&wire.Heads{Heights: make([]uint64, 3)}, "roster has 4 members"},
 		{&wire.Fetch{Purpose: wire.PurposePush, Heights: make([]uint64, 4)}, "purpose is 0"},
 		{&wire.Fetch{Purpose: wire.PurposeCatchUp, SizeShift: 6, Heights: make([]uint64, 4)}, "size shift is 6"},
-		{buildSupply(wire.PurposeCatchUp + 1), "purpose is 2"},
+		{buildSupply(wire.PurposeFollow + 1), "purpose is 3"},
 		{buildSupply(wire.PurposePush, evidence.Delivery{Link: &strippedLink}), "has no payload"},
 		{buildSupply(wire.PurposePush, miscertified), "does not certify"},
 		{buildSupply(wire.PurposePush, f.delivery, f.delivery), "does not extend"},

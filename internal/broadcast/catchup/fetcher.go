@@ -30,6 +30,8 @@ const (
 	SupplyBytesPerSecond = 64 << 20
 	SupplyBurst          = 2 * time.Second
 	MaxShareCount        = 64
+	// MinReplyCharge is the least size at which a reply is charged, for the seek that it takes.
+	MinReplyCharge = 16 << 10
 )
 
 // source is what a member knows about one peer as a source of links.
@@ -280,7 +282,7 @@ func (f *Fetcher) HandleSupply(peer int, supply *wire.Supply) bool {
 	source.hasFailed = !hasRequestedLink && !hasAdvanced
 	source.hasSupplied = source.hasSupplied || !source.hasFailed
 	source.rate = float64(size) / max(now-source.fetchedAt, time.Millisecond).Seconds()
-	source.share.Charge(now, ratelimit.ComputeCost(size*int64(min(len(f.sources), MaxShareCount)), SupplyBytesPerSecond))
+	f.chargeShare(peer, size)
 	// A peer can pad a late reply with all that has been delivered since the Fetch.
 	newSize, _ := f.measureReply(links, previousHeights)
 	f.timer.recordReply(newSize, source.rate)
@@ -301,24 +303,25 @@ func (f *Fetcher) HandleSupply(peer int, supply *wire.Supply) bool {
 	return hasAdvanced
 }
 
+func (f *Fetcher) chargeShare(peer int, size int64) {
+	cost := ratelimit.ComputeCost(size*int64(min(len(f.sources), MaxShareCount)), SupplyBytesPerSecond)
+	f.sources[peer].share.Charge(f.member.Now.Counter, cost)
+}
+
 // measureReply returns the size of the useful links of a reply, and modifies heights. They are those above heights that this
 // member has delivered, from any peer, and that are commonly claimed. Faulty peers can supply others without end.
 func (f *Fetcher) measureReply(links []evidence.Delivery, heights []uint64) (size int64, hasRequestedLink bool) {
-	const entriesSize = 400
-	isCounted := map[*evidence.Certificate]bool{nil: true}
+	var useful []evidence.Delivery
 	for _, link := range links {
 		sender, height := link.Ready.Sender, link.Ready.Height
 		if height <= heights[sender] || height > f.chains.GetDeliveredHeight(sender) {
 			continue
 		}
-		if heights[sender], hasRequestedLink = height, true; !f.isCommonlyClaimed(sender, height) {
-			continue
-		}
-		if size += entriesSize + chain.GetPayloadSize(link.Subject); !isCounted[link.Certificate] {
-			size, isCounted[link.Certificate] = size+int64(link.Certificate.EstimateSize()), true
+		if heights[sender], hasRequestedLink = height, true; f.isCommonlyClaimed(sender, height) {
+			useful = append(useful, link)
 		}
 	}
-	return size, hasRequestedLink
+	return estimateReplySize(useful), hasRequestedLink
 }
 
 // isCommonlyClaimed reports whether more than f claims include height of sender, and fewer unreached ones omit it.
@@ -336,4 +339,16 @@ func (f *Fetcher) isCommonlyClaimed(sender int, height uint64) bool {
 		}
 	}
 	return includingCount > max(f.member.Roster.GetFaultBound(), omittingCount)
+}
+
+// estimateReplySize counts a certificate that several links share once.
+func estimateReplySize(links []evidence.Delivery) (size int64) {
+	const entriesSize = 400
+	isCounted := map[*evidence.Certificate]bool{nil: true}
+	for _, link := range links {
+		if size += entriesSize + chain.GetPayloadSize(link.Subject); !isCounted[link.Certificate] {
+			size, isCounted[link.Certificate] = size+int64(link.Certificate.EstimateSize()), true
+		}
+	}
+	return size
 }

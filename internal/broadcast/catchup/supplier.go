@@ -47,8 +47,11 @@ type Supplier struct {
 	announcedAt, nextAnnouncementAt time.Duration
 	// hasWaitingFetch is indexed by peer. It is true while a Fetch of that peer waits for a sync.
 	hasWaitingFetch []bool
-	reads           []Read
-	queue           fetchQueue
+	// followers has at most one Fetch of each peer, which waits for a delivery. hasDelivered is true if there is one since the last Run.
+	followers    []Read
+	hasDelivered bool
+	reads        []Read
+	queue        fetchQueue
 	// certifiedRates is indexed by peer.
 	certifiedRates []ratelimit.Bucket
 }
@@ -64,7 +67,35 @@ func NewSupplier(member *local.Member, writes *commit.Queue, chains Chains, isVo
 }
 
 // HandleDelivery makes announcements due.
-func (s *Supplier) HandleDelivery() { s.dueCount = announcementsPerDelivery }
+func (s *Supplier) HandleDelivery() { s.dueCount, s.hasDelivered = announcementsPerDelivery, true }
+
+// HandleFollowFetch answers fetch at the next delivery that peer lacks. If this member isFollowing too,
+// it answers at once, since two members could otherwise wait for each other.
+func (s *Supplier) HandleFollowFetch(peer int, fetch *wire.Fetch, isFollowing bool) {
+	s.followers = slices.DeleteFunc(s.followers, func(read Read) bool { return read.Peer == peer })
+	switch {
+	case isFollowing:
+		s.member.Send(peer, &wire.Supply{Purpose: wire.PurposeFollow})
+	case s.lacksDeliveredLinks(fetch):
+		s.HandleFetch(peer, fetch)
+	default:
+		s.followers = append(s.followers, Read{Peer: peer, Fetch: fetch})
+	}
+}
+
+// Run follows every input.
+func (s *Supplier) Run() {
+	if s.hasDelivered {
+		s.followers = slices.DeleteFunc(s.followers, func(read Read) bool {
+			isDue := s.lacksDeliveredLinks(read.Fetch)
+			if isDue {
+				s.HandleFetch(read.Peer, read.Fetch)
+			}
+			return isDue
+		})
+	}
+	s.hasDelivered = false
+}
 
 // Tick answers the fetches for which the uplink has capacity, and sends the announcements that are due to the next reachable peers.
 func (s *Supplier) Tick() {
@@ -142,7 +173,9 @@ func (s *Supplier) serveFetch(read Read) {
 		s.supplyCertified(read.Peer, read.Fetch)
 		return
 	}
-	s.pushLocks(read.Peer, read.Fetch)
+	if read.Fetch.Purpose == wire.PurposeCatchUp {
+		s.pushLocks(read.Peer, read.Fetch)
+	}
 	s.hasWaitingFetch[read.Peer] = true
 	s.queue.chargeBytes(read.Peer, getSizeLimit(read.Fetch))
 	s.writes.RunAfterSync(func() {

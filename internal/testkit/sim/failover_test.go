@@ -13,7 +13,7 @@ import (
 )
 
 // startFailoverTrial returns 61 members with half a core each, under the reference load. The relay sends none of that.
-func startFailoverTrial(t *testing.T) *forwarderTrial {
+func startFailoverTrial(t *testing.T) (*forwarderTrial, *latencyRecorder) {
 	t.Helper()
 	settings := settings{
 		roster: testroster.NewGroup(61).Roster, maxDelay: 500 * time.Microsecond, maxSyncTime: time.Millisecond,
@@ -26,9 +26,10 @@ func startFailoverTrial(t *testing.T) *forwarderTrial {
 	f.waitUntilCurrent()
 	f.senders = slices.DeleteFunc(slices.Clone(s.hosts), func(h *host) bool { return f.isFaulty(h.member) || h == s.getRelayHost() })
 	f.queuedCounts, f.network.costs = make([]int, len(f.senders)), computeMachineCosts(2)
+	recorder := f.startLatencyRecorder()
 	f.generateZipfLoad()
 	f.runFor(time.Second)
-	return f
+	return f, recorder
 }
 
 // The liars forward with a fault, and all but one withhold their votes, so that each block needs every other member.
@@ -42,7 +43,7 @@ func TestPausedRelayCostsOneChangeAndAShortStall(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			f := startFailoverTrial(t)
+			f, _ := startFailoverTrial(t)
 			if f.fault = test.fault; f.fault != nil {
 				f.interceptsTransfer = f.interceptTransfer
 				f.dropsMessage = func(from *host, _ int, message wire.Message) bool {
@@ -57,5 +58,26 @@ func TestPausedRelayCostsOneChangeAndAShortStall(t *testing.T) {
 				t.Errorf("the stall is %s with %d changes of relay, expected at most %s with 1", stall, changeCount, test.maxStall)
 			}
 		})
+	}
+}
+
+// The liars vote, and supply the victims nothing.
+func TestRelayThatOmitsFVotersAddsLittleLatency(t *testing.T) {
+	t.Parallel()
+	f, recorder := startFailoverTrial(t)
+	recorder.measureFor(500 * time.Millisecond)
+	usual, relay := recorder.getPercentile(99), f.getRelayHost()
+	var victims indexSet
+	for _, victim := range f.senders[len(f.senders)-f.roster.GetFaultBound():] {
+		victims.addIndex(victim.member)
+	}
+	corruptHosts([]*host{relay}, victims, behaviors{omitsVictims: true})
+	f.dropsMessage = func(from *host, to int, message wire.Message) bool {
+		return message.GetKind() == wire.KindSupply && (from == relay || f.isFaulty(from.member)) && victims.containsIndex(to)
+	}
+	recorder.measureFor(500 * time.Millisecond)
+	t.Logf("at the start: %s", recorder)
+	if recorder.measureFor(1500 * time.Millisecond); recorder.getPercentile(99) > usual*3/2 {
+		t.Errorf("%s, expected a p99 of at most %s", recorder, usual*3/2)
 	}
 }
