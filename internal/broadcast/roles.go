@@ -5,6 +5,7 @@ import (
 
 	"github.com/hillcrest-clearing/quorate/evidence"
 	"github.com/hillcrest-clearing/quorate/internal/broadcast/catchup"
+	"github.com/hillcrest-clearing/quorate/internal/broadcast/chain"
 	"github.com/hillcrest-clearing/quorate/internal/broadcast/commit"
 	"github.com/hillcrest-clearing/quorate/internal/broadcast/election"
 	"github.com/hillcrest-clearing/quorate/internal/broadcast/local"
@@ -181,7 +182,9 @@ func (r *roles) handleSubmit(from int, submit *wire.Submit) {
 		r.witness.HandleForwarded(from, sender)
 		return
 	}
-	if relays.Current == self || relays.Successor == self {
+	// Others can enter the first term before its relay does.
+	isEarlyOpening := relays.Current == local.NoMember && len(submit.Locks) == 0 && chain.SumEntrySizes(submit.Entries) == 0
+	if relays.Current == self || relays.Successor == self || isEarlyOpening {
 		r.relay.HandleSubmit(sender, submit)
 	}
 	if len(submit.Entries) > 0 {
