@@ -159,6 +159,7 @@ func NewRoster(terms RosterTerms) (*Roster, error) {
 	}
 	roster := &Roster{RosterTerms: terms, indexes: map[string]int{}}
 	keyOwners := map[PublicKey]string{}
+	cacheValidKeys(terms.Members)
 	for _, member := range terms.Members {
 		if err := roster.addMember(member, keyOwners); err != nil {
 			return nil, fmt.Errorf("member %q: %w", member.Name, err)

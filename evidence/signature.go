@@ -3,12 +3,8 @@ package evidence
 import (
 	"encoding/hex"
 	"errors"
-	"fmt"
 	"iter"
-	"sync"
 
-	"github.com/oasisprotocol/curve25519-voi/curve"
-	"github.com/oasisprotocol/curve25519-voi/curve/scalar"
 	"github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
 
 	"github.com/hillcrest-clearing/quorate/internal/ed25519x8"
@@ -38,53 +34,6 @@ func (k PublicKey) MarshalText() ([]byte, error) { return hex.AppendEncode(nil, 
 
 // UnmarshalText parses the text form.
 func (k *PublicKey) UnmarshalText(text []byte) error { return decodeHex(k[:], text) }
-
-// validateEncoding checks that k canonically encodes a point of prime order.
-func (k PublicKey) validateEncoding() error {
-	if validKeys.containsKey(k) {
-		return nil
-	}
-	compressed := curve.CompressedEdwardsY(k)
-	point, err := curve.NewEdwardsPoint().SetCompressedY(&compressed)
-	if err != nil || !compressed.IsCanonicalVartime() || point.IsSmallOrder() || !isTorsionFree(point) {
-		return fmt.Errorf("key %x is not the canonical encoding of a point of prime order", k[:])
-	}
-	validKeys.addKey(k)
-	return nil
-}
-
-// validKeys caches the successes of validateEncoding, which take 50 µs each. Successive rosters have mostly the same keys.
-var validKeys = keySet{keys: map[PublicKey]struct{}{}}
-
-// keySet is safe for concurrent use. It is cleared when it has maxCachedKeyCount keys.
-type keySet struct {
-	mutex sync.Mutex
-	keys  map[PublicKey]struct{}
-}
-
-const maxCachedKeyCount = 8192
-
-func (s *keySet) containsKey(key PublicKey) bool {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	_, isPresent := s.keys[key]
-	return isPresent
-}
-
-func (s *keySet) addKey(key PublicKey) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	if len(s.keys) == maxCachedKeyCount {
-		clear(s.keys)
-	}
-	s.keys[key] = struct{}{}
-}
-
-// isTorsionFree is point.IsTorsionFree in variable time, which is faster.
-func isTorsionFree(point *curve.EdwardsPoint) bool {
-	product := curve.NewEdwardsPoint().DoubleScalarMulBasepointVartime(scalar.BASEPOINT_ORDER, point, scalar.New())
-	return product.IsIdentity()
-}
 
 // keyTables verifies signatures by the members' node keys.
 type keyTables = *ed25519x8.Verifier

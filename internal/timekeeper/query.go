@@ -56,9 +56,14 @@ func (k *Keeper) GetTime() (Answer, error) {
 	return answer, err
 }
 
-// IsRoundOverdue reports whether the newest round has reached half of MaxRoundAge. It takes no lock.
+// IsRoundOverdue reports whether the newest round has reached half of MaxRoundAge. A busy host regularly
+// delivers the next round later than that, and so waits for 70%. It takes no lock.
 func (k *Keeper) IsRoundOverdue(now time.Duration) bool {
-	return now-k.snapshot.Load().NonceAt > k.config.MaxRoundAge/2
+	overdueAge := k.config.MaxRoundAge / 2
+	if k.IsHostBusy(now) {
+		overdueAge = k.config.MaxRoundAge * 7 / 10
+	}
+	return now-k.snapshot.Load().NonceAt > overdueAge
 }
 
 // WaitForFreshTime is ConfirmTime from a round that began after the call did. It gives up

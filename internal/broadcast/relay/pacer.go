@@ -12,7 +12,7 @@ const (
 	maxDistantBlockCount, maxFullBlockCount = 5, 2
 	// The limit on a block's size varies between these values. A new relay starts at initialBlockBytes or more.
 	minBlockBytes, initialBlockBytes, maxBlockBytes = 8 << 10, 64 << 10, 512 << 10
-	// A cycle grows with the group, so maxBlockBytes applies once for each membersPerStep members, up to maxStepCount times.
+	// A cycle grows with the group, so the last two apply once for each membersPerStep members, up to maxStepCount times.
 	membersPerStep, maxStepCount = 64, 4
 	// sideRelayTime is how long a member that is not the group's relay counts as relaying after a block.
 	sideRelayTime = 2 * time.Second
@@ -40,7 +40,7 @@ type pacer struct {
 
 // startTerm sizes the first block by the predecessor's.
 func (p *pacer) startTerm() {
-	p.byteLimit = min(max(initialBlockBytes, 2*p.member.Load.BlockBytes), p.getMaxLimit())
+	p.byteLimit = min(max(p.getMaxLimit()/(maxBlockBytes/initialBlockBytes), 2*p.member.Load.BlockBytes), p.getMaxLimit())
 	p.quorumTime = p.member.CycleTime
 	p.waitForSubmissions()
 }
