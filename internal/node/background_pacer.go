@@ -8,7 +8,10 @@ import (
 	"github.com/hillcrest-clearing/quorate/internal/wait"
 )
 
-// backgroundPacer keeps the background tasks of a large group from taking the processors that its time rounds need.
+// maxProcessorDelay is the wait for a processor above which background tasks yield.
+const maxProcessorDelay = 10 * time.Millisecond
+
+// backgroundPacer keeps background tasks from taking the processors that cycles and time rounds need.
 // Busy hosts may share their processors, so that the work of all members adds up.
 type backgroundPacer struct {
 	memberCount int
@@ -16,7 +19,9 @@ type backgroundPacer struct {
 }
 
 func (n *Node) getBackgroundPacer() backgroundPacer {
-	return backgroundPacer{memberCount: n.roster.GetMemberCount(), isHostBusy: n.isHostBusy}
+	return backgroundPacer{memberCount: n.roster.GetMemberCount(), isHostBusy: func() bool {
+		return n.isHostBusy() || time.Duration(n.driver.processorDelay.Load()) > maxProcessorDelay
+	}}
 }
 
 func (n *Node) isHostBusy() bool { return n.timekeeper.IsHostBusy(n.counter.Read()) }

@@ -39,6 +39,8 @@ type driver struct {
 
 	state         atomic.Pointer[engineState]
 	unsyncedBytes atomic.Int64
+	// processorDelay is that of the engine's GetLoad.
+	processorDelay atomic.Int64
 	// currentUntil is the engine's GetCurrentUntil.
 	currentUntil atomic.Int64
 	// completeThrough is the engine's GetCompleteThrough.
@@ -151,6 +153,7 @@ func (d *driver) publishState(now broadcast.Now) {
 		d.deadline = deadline
 		d.timer.Reset(deadline - now.Counter)
 	}
+	d.processorDelay.Store(int64(engine.GetLoad().ProcessorDelay))
 	d.node.timekeeper.SetProcessorDelay(engine.GetLoad().ProcessorDelay)
 	d.unsyncedBytes.Store(engine.GetUnsyncedBytes())
 	d.currentUntil.Store(int64(engine.GetCurrentUntil()))

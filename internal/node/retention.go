@@ -69,7 +69,7 @@ func (n *Node) runFileChecks(ctx context.Context) {
 func (n *Node) runScrubs(ctx context.Context) {
 	const stepTime = maintenanceInterval / 100
 	parts := n.history.ListParts()[:n.roster.Epoch]
-	for index := 0; wait.ForPeriod(ctx, maintenanceInterval) && n.getBackgroundPacer().waitForTurn(ctx, 2*stepTime); index++ {
+	for index := 0; wait.ForPeriod(ctx, maintenanceInterval) && n.getBackgroundPacer().waitForTurn(ctx, 10*stepTime); index++ {
 		parts[index%len(parts)].Store.ScrubLinks(stepTime)
 	}
 }

@@ -93,7 +93,7 @@ func (m *monitor) getAllowance() time.Duration {
 	means := m.references
 	slices.Sort(means[:])
 	// The relay waits for a processor twice, and so does the block on its way to a vote.
-	hostDelay := 4*m.member.Load.ProcessorDelay + m.member.Load.SyncTime
+	hostDelay := max(4*m.member.Load.ProcessorDelay, m.getProcessorLimit()) + m.member.Load.SyncTime
 	return m.applyBackoff(max(floorFactor*m.getFloor(), hostDelay, means[(referenceCount-1)/2]*tolerancePercent/100))
 }
 

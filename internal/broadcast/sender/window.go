@@ -18,7 +18,7 @@ const (
 	// maxTargetSize lets a signed batch, which no relay can split, fit a block after the bandwidth
 	// has dropped. chain.MaxBatchCount such batches fill the default window.
 	maxTargetSize = 64 << 10
-	// maxBatchFactor bounds the growth of batches on busy hosts, where their number would otherwise limit the rate.
+	// maxBatchFactor bounds the growth of batches with slow disks, where their number would otherwise limit the rate.
 	maxBatchFactor = 4
 	// A sender signs no small batch while maxWaitingBatchCount wait for an echo certificate. It would reach no earlier block.
 	maxWaitingBatchCount = 4
@@ -114,18 +114,21 @@ func (w *window) recordBatch(size int64) {
 // hosts lengthen every cycle, and a smaller window would then only lower the throughput.
 func (w *window) getTargetDelay() time.Duration {
 	const maxFactor = 3
-	base := w.member.Timing.AnswerWindow/4 + 9*w.member.Distance
-	return max(min(max(base, allowedCycleCount*w.member.CycleTime), maxFactor*base), base+w.getHostDelay())
+	member := w.member
+	base := member.Timing.AnswerWindow/4 + 9*member.Distance
+	// Processors wait longer for larger blocks, so they get a bounded part.
+	hostDelay := w.getDiskDelay() + min(2*allowedCycleCount*member.Load.ProcessorDelay, member.Timing.AnswerWindow)
+	return max(min(max(base, allowedCycleCount*member.CycleTime), maxFactor*base), base+hostDelay)
 }
 
-// getHostDelay returns the part of the target delay that is due to busy hosts. A cycle can have two of their longest waits.
-func (w *window) getHostDelay() time.Duration {
-	return 2 * allowedCycleCount * w.member.Load.GetHostDelay()
+// getDiskDelay returns the part of the target delay that is due to slow disks. A cycle can have two of their longest writes.
+func (w *window) getDiskDelay() time.Duration {
+	return 2 * allowedCycleCount * max(0, w.member.Load.SyncTime-w.member.Load.ProcessorDelay)
 }
 
-// stretchSize lengthens size in proportion to the delays of busy hosts, up to maxFactor, so that they do not lower the rate.
+// stretchSize lengthens size in proportion to the delay of slow disks, up to maxFactor, so that they do not lower the rate.
 func (w *window) stretchSize(size int64, maxFactor float64) int64 {
-	return int64(float64(size) * min(max(1, float64(w.getHostDelay())/float64(w.member.Timing.AnswerWindow/4)), maxFactor))
+	return int64(float64(size) * min(max(1, float64(w.getDiskDelay())/float64(w.member.Timing.AnswerWindow/4)), maxFactor))
 }
 
 // tick halves the window while the oldest proposal is late. It keeps the window at or above an equal share of what the group
