@@ -166,6 +166,10 @@ func (p *Poll) claimOverdueLocks() {
 	if now.Counter < p.nextLockClaimAt || p.member.IsYieldingToRound() {
 		return
 	}
+	if p.member.Now.IsHostBusy {
+		// Every lock is that old there, and the claims of all members would take a sixth of a shared host.
+		interval = max(interval, p.member.GetFinishingTimeout(), 2*p.member.CycleTime)
+	}
 	heights := p.listLockedHeights(now.Time.Earliest.Add(-interval))
 	if !hasReached(p.chains, Claim{Heights: heights, IsDelivered: true}) {
 		p.nextLockClaimAt = now.Counter + interval
