@@ -44,6 +44,8 @@ type source struct {
 	// heights has those that this member had delivered at the last Fetch, until its reply, and is then nil.
 	heights   []uint64
 	fetchedAt time.Duration
+	// isRefetch is true if the last Fetch asked for delivered links too, whose certificates the order across senders needs.
+	isRefetch bool
 	// isFetching is true until the reply to the last Fetch, or its timeout.
 	isFetching bool
 	// rate is that of the useful bytes in the last reply, per second since its Fetch.
@@ -225,8 +227,8 @@ func (f *Fetcher) fetchLinks() {
 	f.sendFetch(f.selectPeer(candidates, isLate && isAwaited))
 }
 
-// selectPeer repeats a Fetch at a random peer, since all faulty ones can have the highest rates. It also prefers a
-// random one to a slow one, so that it finds the fast ones.
+// selectPeer repeats a Fetch at a random peer, since all faulty ones can have the highest rates. Among slow
+// and unknown peers it takes turns, so that it finds the fast ones, and a refetch soon has the replies of f+1.
 // Invariant: a reachable peer whose claim stays due is asked within fairFetchPeriod fetches for each member.
 func (f *Fetcher) selectPeer(candidates []int, isRepeated bool) int {
 	const slowDivisor = 4
@@ -242,7 +244,12 @@ func (f *Fetcher) selectPeer(candidates []int, isRepeated bool) int {
 			return source.rate
 		}
 	}
-	return slices.MaxFunc(candidates, func(a, b int) int { return cmp.Compare(getRank(a), getRank(b)) })
+	return slices.MaxFunc(candidates, func(a, b int) int {
+		if order := cmp.Compare(getRank(a), getRank(b)); order != 0 || isRepeated {
+			return order
+		}
+		return cmp.Compare(f.sources[b].fetchedAt, f.sources[a].fetchedAt)
+	})
 }
 
 func (f *Fetcher) sendFetch(peer int) {
@@ -254,10 +261,12 @@ func (f *Fetcher) sendFetch(peer int) {
 			heights[sender] = f.chains.GetDeliveredHeight(sender)
 		}
 	}
+	source.heights, source.fetchedAt = listHeights(f.chains, len(f.sources), true), member.Now.Counter
+	source.isFetching, source.isRefetch = true, false
 	for sender, height := range heights {
 		heights[sender] = f.GetFetchHeight(sender, height)
+		source.isRefetch = source.isRefetch || heights[sender] < source.heights[sender]
 	}
-	source.heights, source.fetchedAt, source.isFetching = listHeights(f.chains, len(f.sources), true), member.Now.Counter, true
 	f.roundStartedAt, f.lastPeer = min(f.roundStartedAt, member.Now.Counter), peer
 	f.FetchCount++
 	if !source.hasFailed {
@@ -279,7 +288,7 @@ func (f *Fetcher) HandleSupply(peer int, supply *wire.Supply) bool {
 	heights := source.heights
 	source.heights, source.isFetching = nil, false
 	size, hasRequestedLink := f.measureReply(links, heights)
-	source.hasFailed = !hasRequestedLink && !hasAdvanced
+	source.hasFailed = !hasRequestedLink && !hasAdvanced && (!source.isRefetch || len(links) == 0)
 	source.hasSupplied = source.hasSupplied || !source.hasFailed
 	source.rate = float64(size) / max(now-source.fetchedAt, time.Millisecond).Seconds()
 	f.chargeShare(peer, size)

@@ -40,3 +40,19 @@ func TestClaimOfSkippedSenderDoesNotBlockTheFetchOfAnother(t *testing.T) {
 		})
 	}
 }
+
+// A run that lacks a certificate stalls the order across senders until f+1 peers have supplied it again.
+func TestRefetchReachesDistinctPeersWithoutATimeout(t *testing.T) {
+	f := newLargeFetcher(t)
+	f.delivered[roletest.Sender], f.GetFetchHeight = 1, func(int, uint64) uint64 { return 0 }
+	f.claimFromPeers(60)
+	f.startFetch()
+	isAsked := map[int]bool{}
+	for range f.Member.Roster.GetFaultBound() + 1 {
+		peer := roletest.RequireSent[*wire.Fetch](f.Fixture, 1)[0].To
+		isAsked[peer] = true
+		f.supplyLinks(peer, buildDelivery(roletest.Sender, 1, 0))
+		f.claim(peer, 100)
+	}
+	roletest.RequireEqual(t, "count of distinct peers", len(isAsked), f.Member.Roster.GetFaultBound()+1)
+}
