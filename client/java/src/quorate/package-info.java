@@ -1,0 +1,2 @@
+/** Client of a quorate node's HTTP API. It needs only Java 17. */
+package quorate;
