@@ -1,9 +1,9 @@
 # K26: honest relays are replaced in runs under a backlog
 
-**Found by** the project's own scenario runs. **Partly fixed.** [F100](bug-F100-lost-block-stalls-later-terms.md) ended one cause. [Another](bug-F75-drop-in-bandwidth.md#a-silent-relay)
+**Found by** the project's own scenario runs. **Fixed** by [the estimate of a member's own load](own-load.md), after the attempts below. [F100](bug-F100-lost-block-stalls-later-terms.md) ended one cause. [Another](bug-F75-drop-in-bandwidth.md#a-silent-relay)
 was that senders who had missed a relay's last certificate blamed its successor.
 
-**Still open.** When all uplinks or hosts become slower at once, but not slow enough for the probe, no relay meets the allowance. A member cannot tell that from a faulty relay
+**What remained.** When all uplinks or hosts become slower at once, but not slow enough for the probe, no relay meets the allowance. A member cannot tell that from a faulty relay
 except by trying others, and the first five failures lengthen no timeout. `TestBacklogReplacesNoRunOfHonestRelays` in `sim` shows ten changes in 4 s.
 
 **Attempts**, in the simulator, with 61 honest members and 24,000 bulletins in 8 s. Each cell has the changes of relay and the delivered bulletins of one seed.

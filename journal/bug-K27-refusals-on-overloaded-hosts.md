@@ -1,6 +1,6 @@
 # K27 to K31: refusals and stalls on overloaded hosts
 
-**Found by** the project's own runs of the harness. **All are open.**
+**Found by** the project's own runs of the harness. [A later entry](own-load.md) has the fix of K28, and what remains of the others.
 
 Each has a test in `internal/sim/overload_test.go` that gives the same symptom in a smaller group, under 3,000 bulletins a second. The simulator has no processors, so each test replaces
 them by an assumed cause. It shows that this cause suffices, and not that it was the cause of the original run. A refusal is a bulletin that waits for a batch until a node would answer 429.

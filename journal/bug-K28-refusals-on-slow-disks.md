@@ -2,6 +2,6 @@
 
 **Found by** the project's own runs of the harness.
 
-**Open.** [The entry for K27](bug-K27-refusals-on-overloaded-hosts.md) has the likely cause, and two attempts that failed.
+**Fixed.** Blocks and windows shrank for delays that their size did not cause. [The entry for the load estimate](own-load.md) has the fix, and [that for K27](bug-K27-refusals-on-overloaded-hosts.md) two attempts that failed.
 
-**Test.** `TestSlowDisksCauseNoRefusal`, which reports in its log.
+**Tests.** `TestSlowDisksCauseNoRefusal`, and the scenario `slow-disks`.

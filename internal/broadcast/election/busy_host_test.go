@@ -23,7 +23,7 @@ func TestBusyHostToleratesTheDelayThatItsOwnWaitsExplain(t *testing.T) {
 		{memberCount: 61, timerDelay: time.Minute, wait: 100 * time.Millisecond, expectsRequest: true},
 		{memberCount: 61, timerDelay: 30 * time.Millisecond, wait: 100 * time.Millisecond},
 		{memberCount: 61, syncTime: 30 * time.Millisecond, wait: 100 * time.Millisecond},
-		{memberCount: 61, timerDelay: 2 * time.Millisecond, syncTime: 3 * time.Millisecond, wait: 25 * time.Millisecond, expectsRequest: true},
+		{memberCount: 61, syncTime: 5 * time.Millisecond, wait: 25 * time.Millisecond, expectsRequest: true},
 	} {
 		t.Run(fmt.Sprintf("%+v", test), func(t *testing.T) {
 			e := startElectionOfSize(t, test.memberCount)

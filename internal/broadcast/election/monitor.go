@@ -80,7 +80,8 @@ func newMonitor(member *local.Member) monitor {
 // getFloor returns the part of a cycle for which no relay is to blame. A vote waits until
 // the earliest bound of trusted time has passed a stamp that covers the latest bounds, so a wide interval delays it.
 func (m *monitor) getFloor() time.Duration {
-	floor := 2*m.member.Now.RoundTrip + m.localTime + max(m.member.SpreadTime, min(m.member.Load.GetBlockDelay(), m.member.Timing.MinSpreadTime))
+	linkTime := max(m.member.SpreadTime, min(m.member.Load.GetBlockDelay(), m.member.Timing.MinSpreadTime))
+	floor := 2*m.member.Now.RoundTrip + m.localTime + linkTime
 	if limits := m.member.Roster.Limits; m.member.Now.HasTime {
 		floor += min(max(0, m.member.Now.Time.GetWidth()-limits.StampWindow/2), limits.BlockLifetime)
 	}
@@ -121,7 +122,8 @@ func (m *monitor) getLimit() time.Duration {
 func (m *monitor) getProcessorLimit() time.Duration {
 	const delayPerWait, maxWaitCount, membersPerWait = 2 * time.Millisecond, 16, 25
 	delay := m.member.Load.ProcessorDelay
-	waitCount := max(min(max(waitsPerCycle, delay/delayPerWait), maxWaitCount), time.Duration(m.member.Roster.GetMemberCount()/membersPerWait))
+	waitCount := min(max(waitsPerCycle, delay/delayPerWait), maxWaitCount)
+	waitCount = max(waitCount, time.Duration(m.member.Roster.GetMemberCount()/membersPerWait))
 	return min(waitCount*delay, m.member.Roster.Limits.BlockLifetime/2)
 }
 

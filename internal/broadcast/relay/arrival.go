@@ -64,7 +64,8 @@ func (b *blockArrivals) computeDelay(roster *evidence.Roster) (delay time.Durati
 func (p *arrivalPredictor) computeNominalDelay(size int64) time.Duration {
 	member := p.member
 	byteTime := max(fastByteTime, slowCopyCount*member.GetByteTime())
-	return max(minFixedDelay, member.Timing.MinCycleTime) + member.Distance + member.Now.Time.GetWidth() + time.Duration(overheadSize+size)*byteTime
+	fixedDelay := max(minFixedDelay, member.Timing.MinCycleTime) + member.Distance + member.Now.Time.GetWidth()
+	return fixedDelay + time.Duration(overheadSize+size)*byteTime
 }
 
 // scaleSample returns the delay that sample implies for a block of size.

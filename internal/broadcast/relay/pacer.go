@@ -40,7 +40,7 @@ type pacer struct {
 
 // startTerm sizes the first block by the predecessor's.
 func (p *pacer) startTerm() {
-	p.byteLimit = min(max(p.getMaxLimit()/(maxBlockBytes/initialBlockBytes), 2*p.member.Load.BlockBytes), p.getMaxLimit())
+	p.byteLimit = min(max(p.getMaxLimit()/(maxBlockBytes/initialBlockBytes), p.member.Load.BlockBytes), p.getMaxLimit())
 	p.quorumTime = p.member.CycleTime
 	p.waitForSubmissions()
 }

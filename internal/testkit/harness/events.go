@@ -141,14 +141,8 @@ func (r *runner) applyEvent(ctx context.Context, event *scenario.Event) (err err
 			return err
 		}
 	}
-	if event.Action == scenario.Pin || event.Action == scenario.Repair && r.plan.HasAction(scenario.Pin) {
-		coreCount := 0
-		for member := range r.members {
-			coreCount = max(coreCount, r.state.GetFaults(member).GetCoreCount())
-		}
-		if err := process.PinThreads(os.Getpid(), coreCount); err != nil {
-			return err
-		}
+	if err := r.updateAffinity(); err != nil {
+		return err
 	}
 	r.updateNetwork()
 	err = r.tryEachMember(func(m *member) error {
@@ -170,6 +164,18 @@ func (r *runner) applyEvent(ctx context.Context, event *scenario.Event) (err err
 		}
 	})
 	return err
+}
+
+// updateAffinity pins the harness while any member is pinned.
+func (r *runner) updateAffinity() error {
+	if !r.plan.HasAction(scenario.Pin) {
+		return nil
+	}
+	coreCount := 0
+	for member := range r.members {
+		coreCount = max(coreCount, r.state.GetFaults(member).GetCoreCount())
+	}
+	return process.PinThreads(os.Getpid(), coreCount)
 }
 
 func (r *runner) updateNetwork() {

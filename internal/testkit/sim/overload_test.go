@@ -91,7 +91,9 @@ func TestSlowDisksCauseNoRefusal(t *testing.T) {
 	t.Parallel()
 	g := newHealthyGroup(t, smallTreeMemberCount).startLoad()
 	g.maxSyncTime = 400 * time.Millisecond
-	knownbug.ReportRace(t, "K28", g.findRefusal(10*time.Second))
+	if err := g.findRefusal(10 * time.Second); err != nil {
+		t.Error(err)
+	}
 }
 
 func TestStarvedHostsRefuseNothing(t *testing.T) {
