@@ -18,31 +18,39 @@ type commandSubscriber struct {
 	*subscriber
 	stopSignal        syscall.Signal
 	topic, cursorPath string
-	printed           map[reference]bool
+	// rosterPath is empty if the command trusts its nodes.
+	rosterPath string
+	printed    map[reference]bool
 }
 
 func newCommandSubscriber(t *testing.T, stopSignal syscall.Signal, topic string) *commandSubscriber {
 	t.Helper()
 	cursorPath := filepath.Join(t.TempDir(), "cursor")
-	return &commandSubscriber{newSubscriber(), stopSignal, topic, cursorPath, map[reference]bool{}}
+	return &commandSubscriber{newSubscriber(), stopSignal, topic, cursorPath, "", map[reference]bool{}}
 }
 
 func (s *commandSubscriber) String() string {
-	return fmt.Sprintf("the command with topic %q and signal %d", s.topic, s.stopSignal)
+	return fmt.Sprintf("the command with topic %q, roster %q and signal %d", s.topic, s.rosterPath, s.stopSignal)
 }
 
-// followNode runs the command against n for a few seconds.
-func (s *commandSubscriber) followNode(ctx context.Context, t *testing.T, h *history, n *node) {
+// followNodes runs the command against nodes for a few seconds.
+func (s *commandSubscriber) followNodes(ctx context.Context, t *testing.T, h *history, nodes ...*node) {
 	t.Helper()
-	command := newCommand(ctx, t, "subscribe", "--json", "--allow-loss", "--cursor-file", s.cursorPath, "--topic", s.topic,
-		"--url", n.url, "--token-file", n.getPath("api-token"))
+	arguments := []string{"subscribe", "--json", "--allow-loss", "--cursor-file", s.cursorPath, "--topic", s.topic}
+	if s.rosterPath != "" {
+		arguments = append(arguments, "--roster", s.rosterPath)
+	}
+	for _, n := range nodes {
+		arguments = n.addConnectionFlags(arguments...)
+	}
+	command := newCommand(ctx, t, arguments...)
 	var stderr strings.Builder
 	command.Stderr, command.SysProcAttr = &stderr, &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
 	stdout, err := command.StdoutPipe()
 	if err != nil || command.Start() != nil {
 		return // checkFinalState fails if the command never runs
 	}
-	sendSignal := func() { _ = command.Process.Signal(s.stopSignal) } // it exits by itself if n is down
+	sendSignal := func() { _ = command.Process.Signal(s.stopSignal) } // it exits by itself if nodes are down
 	defer time.AfterFunc(500*time.Millisecond+rand.N(8*time.Second), sendSignal).Stop()
 	reader := bufio.NewReader(stdout)
 	data, err := reader.ReadBytes('\n')

@@ -63,8 +63,11 @@ func startWorkloadWith(t *testing.T, c *cluster, h *history, maxPublishDelay tim
 	for stopSignal, topic := range topicBySignal {
 		s := newCommandSubscriber(t, stopSignal, topic)
 		w.commandSubscribers = append(w.commandSubscribers, s)
-		w.startLoop(400*time.Millisecond, func() { s.followNode(ctx, t, w.history, pickItem(c.nodes)) })
+		w.startLoop(400*time.Millisecond, func() { s.followNodes(ctx, t, w.history, pickItem(c.nodes)) })
 	}
+	verified := newCommandSubscriber(t, syscall.SIGTERM, "")
+	verified.rosterPath, w.commandSubscribers = c.rosterPath, append(w.commandSubscribers, verified)
+	w.startLoop(400*time.Millisecond, func() { verified.followNodes(ctx, t, w.history, pickItem(c.nodes), pickItem(c.nodes)) })
 	return w
 }
 
