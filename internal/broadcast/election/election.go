@@ -63,7 +63,7 @@ type Election struct {
 // New returns an Election without a relay.
 func New(member *local.Member, ports Ports) *Election {
 	election := &Election{
-		member: member, ports: ports, terms: newTerms(member, ports.Lottery, ports.MayDraw, ports.IsExposed),
+		member: member, ports: ports, terms: newTerms(member, ports.Lottery, ports.CanVote, ports.MayDraw, ports.IsExposed),
 		monitor:  newMonitor(member),
 		prober:   prober{member: member, lastPeer: member.Self, starts: make([]probeStart, member.Roster.GetMemberCount())},
 		relays:   Relays{Current: local.NoMember, Successor: local.NoMember, Previous: local.NoMember},
@@ -183,6 +183,9 @@ func (e *Election) Tick() {
 	e.updateTimeout()
 	if e.terms.withdrawExpiredComplaint(); !e.terms.hasAsked() && !e.IsTermEnding() {
 		e.hasFailed, e.isOmitted = false, false
+	}
+	if e.terms.getOwnRequest().Requested == 0 {
+		e.terms.advanceTerm()
 	}
 	if !e.terms.mayDraw() {
 		return

@@ -43,6 +43,15 @@ func startElection(t *testing.T) *testedElection {
 
 func startElectionOfSize(t *testing.T, memberCount int) *testedElection {
 	t.Helper()
+	e := newTestedElection(t, memberCount)
+	e.runFor(e.Member.Timing.TickInterval)
+	e.agreed = e.request.Requested - 1
+	e.elect(roletest.Relay)
+	return e
+}
+
+func newTestedElection(t *testing.T, memberCount int) *testedElection {
+	t.Helper()
 	e := &testedElection{Fixture: roletest.New(t, memberCount)}
 	e.Member.Now.RoundTrip = time.Millisecond
 	e.Election = New(e.Member, Ports{
@@ -54,9 +63,6 @@ func startElectionOfSize(t *testing.T, memberCount int) *testedElection {
 		},
 		IsWitnessing: func() bool { return e.isWitnessing },
 	})
-	e.runFor(e.Member.Timing.TickInterval)
-	e.agreed = e.request.Requested - 1
-	e.elect(roletest.Relay)
 	return e
 }
 
@@ -335,6 +341,21 @@ func TestMemberIsLeftOmittedUntilTheNextTerm(t *testing.T) {
 	roletest.RequireEqual(t, "IsLeftOmitted later", e.IsLeftOmitted(), true)
 	e.electAnother()
 	roletest.RequireEqual(t, "IsLeftOmitted in the next term", e.IsLeftOmitted(), false)
+}
+
+func TestMemberRepeatsItsFirstRequestOnlyOnceItCanVote(t *testing.T) {
+	const term = 1 << 60
+	e := newTestedElection(t, memberCount)
+	e.cannotDraw = true
+	for _, peer := range []int{3, 4, 5, 6} {
+		e.HandleRequest(peer, &wire.Term{Requested: term, Ticket: buildTicket(peer, 1)})
+	}
+	e.runFor(time.Second)
+	roletest.RequireEqual(t, "requested term", e.request.Requested, 0)
+	roletest.RequireEqual(t, "relay", e.GetRelays().Current, local.NoMember)
+	e.cannotDraw, e.isBehind = false, true
+	e.runFor(time.Second)
+	roletest.RequireEqual(t, "requested term of a voter", e.request.Requested, term)
 }
 
 func TestRequestCarriesTheOwnTicketAndIsSentOnce(t *testing.T) {

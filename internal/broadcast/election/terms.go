@@ -17,9 +17,9 @@ import (
 type terms struct {
 	member  *local.Member
 	lottery Lottery
-	// mayDraw reports whether this member can relay now, and isExposed whether another is known to be faulty.
-	mayDraw   func() bool
-	isExposed func(member int) bool
+	// canVote and mayDraw report whether this member can vote and relay now, and isExposed whether another is known to be faulty.
+	canVote, mayDraw func() bool
+	isExposed        func(member int) bool
 	// requests is indexed by member: its last request, whose ticket may be forged.
 	requests []wire.Term
 	// current is the q-th highest request so far, or 0 before the first term.
@@ -41,10 +41,10 @@ type terms struct {
 	higherTerms []uint64
 }
 
-func newTerms(member *local.Member, lottery Lottery, mayDraw func() bool, isExposed func(member int) bool) terms {
+func newTerms(member *local.Member, lottery Lottery, canVote, mayDraw func() bool, isExposed func(member int) bool) terms {
 	memberCount := member.Roster.GetMemberCount()
 	return terms{
-		member: member, lottery: lottery, mayDraw: mayDraw, isExposed: isExposed, excluded: local.NoMember,
+		member: member, lottery: lottery, canVote: canVote, mayDraw: mayDraw, isExposed: isExposed, excluded: local.NoMember,
 		requests: make([]wire.Term, memberCount), hasForged: make([]bool, memberCount),
 	}
 }
@@ -145,9 +145,12 @@ func (t *terms) advanceTerm() {
 	roster, ownTerm := t.member.Roster, t.getOwnRequest().GetCommittedTerm()
 	// Exposed members must not make a single honest request count as f+1.
 	isCredible := func(member int) bool { return !t.isExposed(member) }
-	if supported := t.findHighestRequest(roster.GetFaultBound()+1, ownTerm, isCredible); supported > ownTerm {
+	switch supported := t.findHighestRequest(roster.GetFaultBound()+1, ownTerm, isCredible); {
+	case t.getOwnRequest().Requested == 0 && !t.canVote():
+		// Otherwise the first term would start once f+1 members can vote, and its first block could get no quorum.
+	case supported > ownTerm:
 		t.requestTerm(supported)
-	} else if ownTerm <= t.current && t.countComplaints() >= ComputeComplaintThreshold(roster) {
+	case ownTerm <= t.current && t.countComplaints() >= ComputeComplaintThreshold(roster):
 		t.requestTerm(t.current + 1)
 	}
 	agreed := t.findHighestRequest(roster.GetQuorumSize(), t.current, func(int) bool { return true })

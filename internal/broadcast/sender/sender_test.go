@@ -261,6 +261,18 @@ func TestOmittedSenderRelaysForItselfUntilTheNextTerm(t *testing.T) {
 	roletest.RequireEqual(t, "count of own relay's entries", len(s.selfRelayed), 0)
 }
 
+func TestSenderThatRelaysItsOpeningEntryReturnsToTheRelay(t *testing.T) {
+	s := newTestedSender(t)
+	opening, _ := s.waitForOpening()
+	s.isLeftOmitted = true
+	s.Tick()
+	roletest.RequireElements[evidence.Entry](t, "own relay's entries", s.selfRelayed, opening)
+	s.deliver(s.lock(opening))
+	batch := s.propose(1)
+	s.Tick()
+	roletest.RequireElements[evidence.Entry](t, "entries for the group's relay", s.takeEntries(), batch)
+}
+
 func TestExpiredBatchIsDroppedOnceTheNextOpeningIsDelivered(t *testing.T) {
 	s, _ := startSender(t)
 	kept, expired := s.deliver(s.lock(s.propose(1))), s.propose(1)

@@ -31,6 +31,8 @@ type submitter struct {
 	relay            int
 	isRelayingItself bool
 	selfRelayUntil   time.Duration
+	// wasOpening is true if self-relaying began before the incarnation was open. It ends then, since a start delays even an honest relay.
+	wasOpening bool
 	// attemptCount counts the repetitions since the last progress, and attemptedAt is the time of the later of the two.
 	attemptCount int
 	attemptedAt  time.Duration
@@ -154,8 +156,9 @@ func (s *submitter) handleLinkRequest(relay int) {
 // tick repeats the outstanding work if that is due. If isBlocked, that is only the confirmation of the locks.
 func (s *submitter) tick(isBlocked bool) {
 	member, proposals := s.member, s.pipeline.proposals
-	if s.isRelayingItself && member.Now.Counter >= s.selfRelayUntil {
+	if s.isRelayingItself && (member.Now.Counter >= s.selfRelayUntil || s.wasOpening && s.pipeline.isOpen) {
 		s.isRelayingItself = false
+		s.resubmitProposals()
 		s.ports.Election.WithdrawOmission()
 	}
 	if len(s.ports.Chains.GetCertified(member.Self)) == 0 && (isBlocked || len(proposals) == 0) {
@@ -172,6 +175,7 @@ func (s *submitter) tick(isBlocked bool) {
 	}
 	if !s.isRelayingItself && s.ports.Election.IsLeftOmitted() {
 		s.isRelayingItself, s.selfRelayUntil = true, member.Now.Counter+selfRelayLifetimeCount*member.Roster.Limits.BlockLifetime
+		s.wasOpening = !s.pipeline.isOpen
 		s.repeatProposals()
 	}
 	// However slow the links are, a block has its certificate or has expired within its lifetime.
