@@ -141,6 +141,26 @@ func TestVerifiedFeedFiltersAndResumes(t *testing.T) {
 	checkEqual(t, "the error names another cluster", strings.Contains(fmt.Sprint(err), "another cluster"), true)
 }
 
+func TestRelativeStartOfAFeedSurvivesAFaultyNode(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 4)
+	halt := c.nodes[0].publishBulletin(t, object{"body": "halt"}, http.StatusCreated)
+	lying := startFaultyUpstream(t, c.nodes[1], func(_ *faultyUpstream, response http.ResponseWriter, request *http.Request) bool {
+		if request.URL.Path == "/v1/time" {
+			fmt.Fprint(response, `{"earliest": "2200-01-01T00:00:00.000000000Z", "latest": "2200-01-01T00:00:00.000000000Z"}`)
+		}
+		return request.URL.Path == "/v1/time"
+	})
+	lying.startFault()
+	for _, flags := range [][]string{
+		{"--roster", c.rosterPath, "--url", lying.url}, {"--url", "http://" + formatAddress(findBasePort(t, 1)), "--url", c.nodes[1].url},
+	} {
+		// The cluster's time differs from the host's by less than this range.
+		arguments := []string{"subscribe", "--json", "--count=1", "--from-time=-9999d", "--token-file", c.nodes[1].getPath("api-token")}
+		checkEqual(t, "the output has the digest", strings.Contains(runCommand(t, 0, append(arguments, flags...)...), halt.Digest), true)
+	}
+}
+
 // claimHeight answers each request for heights with height for the first sender.
 func claimHeight(height uint64) upstreamFault {
 	return func(_ *faultyUpstream, response http.ResponseWriter, request *http.Request) bool {

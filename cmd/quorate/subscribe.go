@@ -99,8 +99,7 @@ func (s *subscribeCommand) runSubscribe(node *client.Client, _ []string) error {
 		}
 	}
 	if s.timeRange.from != "" {
-		var err error
-		if s.options.FromTime, _, err = s.timeRange.resolveTimes(s.command, node); err != nil {
+		if err := s.resolveFromTime(node); err != nil {
 			return err
 		}
 	}
@@ -153,6 +152,20 @@ func (s *subscribeCommand) runSubscribe(node *client.Client, _ []string) error {
 		printNotice(s.command, unreadLinesNotice)
 	}
 	return errors.Join(err, saveError)
+}
+
+// resolveFromTime asks no node under a roster, since a false time would skip bulletins.
+func (s *subscribeCommand) resolveFromTime(first *client.Client) (err error) {
+	if s.options.Roster != nil {
+		s.options.FromTime, _, err = s.timeRange.resolveTimesAt(time.Now())
+		return err
+	}
+	for _, node := range append([]*client.Client{first}, s.fallbacks...) {
+		if s.options.FromTime, _, err = s.timeRange.resolveTimes(s.command, node); err == nil {
+			break
+		}
+	}
+	return err
 }
 
 func (s *subscribeCommand) resolvePosition() (err error) {

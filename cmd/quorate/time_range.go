@@ -44,6 +44,11 @@ func (f *timeRangeFlags) resolveTimes(command *cobra.Command, node *client.Clien
 			now = trusted.Latest.ToTime()
 		}
 	}
+	return f.resolveTimesAt(now)
+}
+
+// resolveTimesAt is resolveTimes with relative times that count from now.
+func (f *timeRangeFlags) resolveTimesAt(now time.Time) (from, to *evidence.Time, err error) {
 	if from, _, err = parseTimeFlag("--from-time", f.from, now); err != nil {
 		return nil, nil, err
 	}
