@@ -127,7 +127,10 @@ func (c *checker) checkOrigin(record deliveredRecord, name string, attempts []*h
 			}
 		}
 	}
+	wasCreated := slices.ContainsFunc(attempts, func(attempt *history.Publish) bool { return attempt.StatusCode == http.StatusCreated })
 	switch {
+	case firstSent != timeline.Forever && !wasCreated && c.hasLostAttempts(sender, firstSent):
+		// The recorded attempts may repeat the id of a lost one.
 	case firstSent != timeline.Forever:
 		sent := c.Setup.TrueTime.ComputeInterval(timeline.Span{Start: firstSent, End: record.firstSeen})
 		if latest := record.decoded.Interval.Latest; latest < sent.Earliest {

@@ -172,6 +172,14 @@ func TestBulletins(t *testing.T) {
 		{"200 for a new id", checker.Idempotency, func(r *run) { r.Publishes[1].StatusCode = http.StatusOK }},
 		{"409 for the same content", checker.Idempotency, func(r *run) { r.Publishes[4].ContentHash = 11 }},
 		{"200 for other content", checker.Integrity, func(r *run) { r.Publishes[3].ContentHash = 99 }},
+		{"interval before the repetition of a lost attempt", "", func(r *run) {
+			r.Records[0].Interval, r.Publishes[0].StatusCode = newInterval(90, 99), http.StatusOK
+			addCondition(r, 0, history.ClientLost, 0, 1e6)
+		}},
+		{"interval before the first attempt of a killed client", checker.BulletinInterval, func(r *run) {
+			r.Records[0].Interval = newInterval(90, 99)
+			addCondition(r, 0, history.ClientLost, 0, 1e6)
+		}},
 		{"interval before the send", checker.BulletinInterval, func(r *run) { r.Records[0].Interval = newInterval(90, 99) }},
 		{"interval after the delivery", checker.BulletinInterval, func(r *run) { r.Records[0].Interval = newInterval(120, 130) }},
 		{"interval too wide", checker.BulletinInterval, func(r *run) { r.Records[0].Interval = newInterval(-30_000, 105) }},
