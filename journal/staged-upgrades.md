@@ -27,6 +27,12 @@ It is `(q+n)/2`, rounded down. Rounding up would need all of 4 members.
 the 20 lie and the 10 are honest and have not staged. The 31 get the same statements in both, and the first must upgrade. So only a threshold of `q+f`, which is `n`, excludes the wait, and that gives every member a veto.
 Nothing is lost meanwhile, and each firm ends the wait by a local command.
 
+That argument holds for an upgrade that is irreversible, and that the statements alone decide. It is not a bound on every design, so the wait is the known issue K190.
+No honest operator has to run `apply`, so the liars choose the moment, at any time after the 31st honest firm has staged. Two designs exclude that, and neither is built:
+
+- The seal needs a statement of every member but those that `f+1` operators have waived. As with `restore_without`, a waived member then counts as faulty, by an honest decision.
+- The upgraded members return to the earlier protocol if the new epoch gets no quorum.
+
 Statements do not expire. If they did, a liar could show a report to `f` honest nodes just in time, and seal them alone.
 
 ## Measured
