@@ -14,3 +14,8 @@ One run of 15 s **failed**: p50 6.8 s, and 9% got 429. Two members on the machin
 - That is 48 MB/s into and out of each machine, and its forwarders send much more. With one block in flight, three levels of ten copies need 90 MB/s at each forwarder just to keep up. This is a calculation, not a trace.
 - Members voted 14 s after the start, but could publish only after 36 s.
 - On the same machines, 63 members had a p50 of 93 and a p99 of 260 ms.
+
+## Second cluster
+
+Question: where does a block's time go, and do overlapping blocks or a narrower tree end the backlog? It depends on the tunnels, which no simulation here has. Plan: 8 members on each of 125 machines
+of 6 cores, with a trace of each block at the relay, and counts of messages by kind.

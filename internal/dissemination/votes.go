@@ -8,13 +8,13 @@ import (
 
 // SendVote sends root an encoded vote, which must not change afterwards, with the receipts that wait for it.
 //
-// A vote takes the path through a collector only together with a receipt. So
-// the root notices its loss as that of the block, and the repair makes this member send both directly.
+// A vote takes the path through a collector only together with a receipt. So the root notices its loss as that of the block,
+// and the repair makes this member send both directly. Where blocks overlap, the oldest receipt is its own.
 func (t *Tree) SendVote(now time.Duration, root int, vote []byte) {
 	peer := &t.peers[root]
-	if len(peer.deferred) == 1 && peer.deferred[0].collector != root {
+	if len(peer.deferred) > 0 && peer.deferred[0].collector != root {
 		t.sendReply(now, root, peer.deferred[0], vote)
-		peer.deferred = peer.deferred[:0]
+		peer.deferred = slices.Delete(peer.deferred, 0, 1)
 	} else {
 		t.sendReceipts(now, root)
 		t.queueTransfer(root, vote)
