@@ -54,7 +54,8 @@ A change delays 100 to 200 bulletins beyond 1.5 times the usual p99, which is 0.
 | A limit of 15, and no wait for the previous relay's ticket | 43 | 61 and 75 |
 | The first repair after three times the receipts of the root's children | | The same, in every seed |
 | Two spare forwarders for each member with a new parent | | 49 and 74. But spare copies won races in healthy trees, which counted as losses: 389 receipts on arrival in place of 60. |
-| **The same, and the member stays with the first forwarder** | | 49 and 57 |
+| The same, and the member stays with the first forwarder | | 49 and 57. But some forwarders then had 16 children, and a drop in bandwidth interrupted time in four of six seeds. |
+| **The same for a new tree only, and a parent that has served any member gets no blame** | | 49 and 60. The drop interrupts time in 1 of 18 seeds, against 5 without spares. |
 
 Of the 43, the timeout takes 18, the two rounds of messages 4, the submissions 6, and the first block with its certificate 15.
 

@@ -114,10 +114,6 @@ func (r *repairer) recordReceipt(now time.Duration, member int, received receipt
 	}
 	sender.isConfirmed, sender.transitTime = true, min(max(elapsed-received.holdTime, 0), elapsed)
 	sender.isLost = received.source != sender.parent
-	if sender.isLost && tracked.hasSpareRoutes && tracked.repairCount == 0 && r.topology.tryAdoptParent(member, received.source) {
-		// The spare copy may only have been faster, so the old parent gets no blame.
-		sender.parent, sender.isLost = received.source, false
-	}
 	tracked.recipients[received.source].servedCount++
 	r.confirmedSequences[member] = tracked.sequence
 	tracked.receiptCount++
@@ -168,7 +164,9 @@ func (r *repairer) recordDelays() {
 				continue
 			}
 			delay := lossDelay
-			if recipient.isConfirmed && !recipient.isLost {
+			// A spare copy may only have been faster, if the parent has served others.
+			isExcused := tracked.hasSpareRoutes && tracked.recipients[recipient.parent].servedCount > 0
+			if recipient.isConfirmed && (!recipient.isLost || isExcused) {
 				delay = min(max(float64(recipient.transitTime-reference-tolerance)/float64(tolerance), 0), maxDelay)
 			}
 			recipient.isRecorded = true

@@ -189,17 +189,6 @@ func (t *topology) makeRoomAtRoot() bool {
 	return hasRoom()
 }
 
-// tryAdoptParent moves member, whose parent has not served it yet, below parent if that is a child of the root with room.
-func (t *topology) tryAdoptParent(member, parent int) bool {
-	vertex, candidate := &t.vertices[member], &t.vertices[parent]
-	isAdopted := vertex.depth > 1 && vertex.childCount == 0 && vertex.lastDelay == lossDelay &&
-		candidate.parent == t.root && candidate.childCount < t.shape.getMaxChildCount()
-	if isAdopted {
-		t.moveMember(member, parent)
-	}
-	return isAdopted
-}
-
 func (t *topology) moveMember(member, parent int) {
 	t.detachMember(member)
 	t.attachMember(member, parent)
