@@ -36,7 +36,14 @@ Without their requests it failed for four of eight seeds before this change too.
 ## Omitted voters
 
 They are at most `f`, so their complaints end no term, and no peer can check what the relay has sent another member. A subscription at a peer needs a message, a budget and a defense against false ones.
-Fetching each announced delivery at once needs none. The record of the blocks that a relay owes is gone.
+The record of the blocks that a relay owes is gone. With 20 victims of 61 simulated members, 20 silent suppliers and a usual p99 of 27:
+
+| Option | p99 |
+| --- | --- |
+| Fetch each announced delivery at once | 200 to 440 on real nodes. A useful claim comes every 33, and a silent claimant costs a timeout. |
+| Keep one fetch waiting at a peer that has replied before | 26, but only after 3 s or more. Each peer serves 1 MB/s, so a victim needs several. |
+| Also try three other peers with each delivery, until six have led | 26 from the second second on, and 210 to 260 in the first |
+| **Also try 12 at once when the certificates cease** | 110 to 120 in the first half second |
 
 ## Complaints that expire
 
@@ -51,11 +58,11 @@ A change delays 100 to 200 bulletins beyond 1.5 times the usual p99, which is 0.
 | | Stall without liars | With liars: mean and longest of 12 seeds |
 | --- | --- | --- |
 | A limit of 30 for one cycle | 60 | 74 and 101, of 8 seeds |
-| A limit of 15, and no wait for the previous relay's ticket | 43 | 61 and 75 |
+| **A limit of 15, and no wait for the previous relay's ticket** | 43 | 61 and 75 |
 | The first repair after three times the receipts of the root's children | | The same, in every seed |
 | Two spare forwarders for each member with a new parent | | 49 and 74. But spare copies won races in healthy trees, which counted as losses: 389 receipts on arrival in place of 60. |
 | The same, and the member stays with the first forwarder | | 49 and 57. But some forwarders then had 16 children, and a drop in bandwidth interrupted time in four of six seeds. |
-| **The same for a new tree only, and a parent that has served any member gets no blame** | | 49 and 60. The drop interrupts time in 1 of 18 seeds, against 5 without spares. |
+| The same for a new tree only, and a parent that has served any member gets no blame | | 49 and 60. The drop interrupts time in 1 of 18 seeds, against 5 without spares. But that one is the seed of its test, so the spares wait for the fix of K24. They are in the commit "Keep a new tree balanced after its spare copies". |
 
 Of the 43, the timeout takes 18, the two rounds of messages 4, the submissions 6, and the first block with its certificate 15.
 

@@ -223,8 +223,7 @@ func (s *simulation) receiveMessage(from, to int, data []byte) {
 			s.receiveMessage(reply.Member, to, reply.Vote)
 		}
 		if arrival != nil {
-			// A reference causes no receipt of its forwarder.
-			if envelope, _ := DecodeEnvelope(s.roster, data); !arrival.DefersReceipt && !envelope.isReference() {
+			if !arrival.DefersReceipt {
 				s.promptCount++
 			}
 			if h.tree.Forward(arrival); arrival.IsNew && wire.Kind(arrival.Message[0]) != wire.KindCertificate {

@@ -39,7 +39,7 @@ func TestPausedRelayCostsOneChangeAndAShortStall(t *testing.T) {
 		maxStall time.Duration
 	}{
 		"no liars": {nil, 50 * time.Millisecond},
-		"liars":    {func(s *simulation, _ int) time.Duration { return drawElement(s.random, never, 4*time.Millisecond) }, 65 * time.Millisecond},
+		"liars":    {func(s *simulation, _ int) time.Duration { return drawElement(s.random, never, 4*time.Millisecond) }, 100 * time.Millisecond},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
