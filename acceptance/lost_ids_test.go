@@ -68,15 +68,20 @@ func TestIDThatOneMemberStoresIsNotNewAfterALoss(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 4)
 	holder, sender := c.nodes[0], c.nodes[3]
-	kept := loseEarliestLinks(t, c, sender)[0]
+	retained := loseEarliestLinks(t, c, sender)
+	kept := retained[0]
 	declareLosses(t, c)
 	signalNodes(syscall.SIGSTOP, holder)
-	expectRefusedID(t, sender, kept.ID, "the only holder of the id is paused")
+	// The sender may have fetched the record from the holder by now.
+	if retry := sender.sendRequest("/v1/bulletins?timeout=4s", encodeJSON(object{"id": kept.ID, "body": "x"})); !retry.isRefusal() {
+		checkEqual(t, "retry while the only holder is paused", decodeResponse[record](t, retry, http.StatusOK), kept)
+	}
 	signalNodes(syscall.SIGCONT, holder)
 
-	// The sender has skipped links above the gap, and can fetch them only into an empty store.
+	// The emptied sender is ready before it has fetched its own skipped links above the gap.
 	wipeNode(t, &cluster{}, sender)
 	waitUntilReady(t, c.nodes...)
+	sender.waitForRecords(t, retained...)
 	killNodes(holder)
 	checkEqual(t, "retry of a retained id", sender.publishBulletin(t, object{"id": kept.ID, "body": "x"}, http.StatusOK), kept)
 	sender.publishBulletin(t, object{"id": "lost0", "body": "x"}, http.StatusCreated)
