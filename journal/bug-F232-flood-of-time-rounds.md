@@ -46,3 +46,12 @@ On idle hosts, a lapse needs a run of ticks in which no honest member draws a su
 
 **Cost.** A request that leads to no round causes up to about 24 rounds in the next 10 s. One member that only asks for nonces raises a node's signature checks from 91 to 767 a second.
 Under the full flood they rise from 2,226 to 2,337. An overloaded node can miss rounds that others deliver. No message or format changes.
+
+**One opener at a time** was considered, and not built. On paper:
+
+| Option | Why it does not close the row |
+| --- | --- |
+| A lasting opener, replaced on `f+1` complaints | A faulty one that excludes up to `f` members stays for ever. Their complaints cannot be told from those of `f` liars about an honest opener. |
+| A schedule by time | A busy host verifies about four rounds in the life of one, so four faulty openers in a row cause a lapse, once in 81 slots. A public schedule also lets the liars choose their moment. |
+| Votes that verify nothing, so that each member can afford its own rounds | The ready step would check no echo, and a node would deliver only the rounds that it needs. |
+| An excluded member takes a round's instant from `f+1` participants, who state how long ago it was | This makes exclusion harmless, and with a lasting opener and tickets for its successors would leave only the lapse at a takeover. It adds a second way to bracket a round, which needs a model first. |
