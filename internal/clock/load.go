@@ -208,9 +208,11 @@ func (n *Node) redrawStagger(now time.Duration) {
 // It would omit the members that connect next, and each of them would then open another.
 func (n *Node) awaitConnections(peer int, now time.Duration) {
 	member := &n.members[peer]
-	if !member.wasReachable && !n.isSmallGroup() && n.trusted.round == nil && n.reachableCount < len(n.members) &&
-		n.schedule.openAt < now+n.timing.staggerSlot {
-		n.schedule.openAt = now + n.timing.staggerSlot + n.drawTakeoverDelay()
+	if !member.wasReachable && !n.isSmallGroup() && n.trusted.round == nil {
+		// One of n busy members would otherwise soon see a gap between its handshakes.
+		n.schedule.connectingUntil = now + max(n.timing.staggerSlot, min(n.timing.roundInterval, 8*n.getRoundWorkTime()))
 	}
-	member.wasReachable = true
+	if member.wasReachable = true; n.reachableCount == len(n.members) {
+		n.schedule.connectingUntil = 0
+	}
 }

@@ -33,6 +33,8 @@ type schedule struct {
 	nonceWaitLimit time.Duration
 	// isExcluded is true if a round without this node's nonce was delivered since it last adopted one.
 	isExcluded bool
+	// connectingUntil is that of awaitConnections, or 0.
+	connectingUntil time.Duration
 	// foreignOpenAt is when another member last asked for a nonce, or 0.
 	foreignOpenAt time.Duration
 	// yieldedUntil ends this node's wait for another member's round, or is 0 without one since it last adopted a round.
@@ -76,6 +78,8 @@ func (n *Node) scheduleCounterTest(now time.Duration) {
 func (n *Node) openRoundIfDue(now time.Duration) {
 	switch {
 	case now < n.schedule.openAt || !n.hasQuorum():
+	case now < n.schedule.connectingUntil && n.trusted.round == nil:
+		n.schedule.openAt = n.schedule.connectingUntil + n.drawTakeoverDelay()
 	case n.isInLeap(now):
 		n.schedule.openAt = now + n.timing.tickInterval
 	case n.isContended(now) && n.config.Random.IntN(contentionFactor) > 0:

@@ -202,7 +202,15 @@ func (r *Rejoin) sendQueries() {
 		r.sendQuery(peer)
 	}
 	r.unaskedPeers = r.unaskedPeers[count:]
-	r.nextQueryAt = member.Now.Counter + max(member.GetReplyTimeout(), member.Timing.AnswerWindow/2)
+	r.nextQueryAt = member.Now.Counter + r.limitWait(max(member.GetReplyTimeout(), member.Timing.AnswerWindow/2))
+}
+
+// limitWait lets a busy host repeat a query within its window. Its round trip is from the handshakes, and can be seconds too long.
+func (r *Rejoin) limitWait(duration time.Duration) time.Duration {
+	if r.member.Now.IsHostBusy {
+		return min(duration, r.member.Timing.AnswerWindow/5)
+	}
+	return duration
 }
 
 func (r *Rejoin) isAnswerWindowOpen() bool {
@@ -234,7 +242,7 @@ func (r *Rejoin) HandleAnswer(peer int, message *wire.Answer) {
 	r.answers[peer] = &answer{
 		processID: message.ProcessID, state: message.State, heights: message.Heights, summaries: slices.Clone(message.Locked),
 	}
-	r.nextQueryAt = max(r.nextQueryAt, r.member.Now.Counter+2*r.member.GetReplyTimeout())
+	r.nextQueryAt = max(r.nextQueryAt, r.member.Now.Counter+r.limitWait(2*r.member.GetReplyTimeout()))
 	r.mergeAnswer(r.answers[peer])
 	// tryFinish takes n steps. Tick covers the other counts.
 	if r.answerCount++; r.answerCount == r.member.Roster.GetQuorumSize()-1 || r.answerCount >= r.member.GetReachableCount()-1 {
@@ -327,7 +335,7 @@ func (r *Rejoin) tryFinish() {
 		return
 	}
 	if r.finishAt == 0 {
-		r.finishAt = member.Now.Counter + 2*member.GetReplyTimeout()
+		r.finishAt = member.Now.Counter + r.limitWait(2*member.GetReplyTimeout())
 	}
 	if hasAllReachable || member.Now.Counter >= r.finishAt {
 		r.answers, r.answerCount, r.requests = nil, 0, newLockRequests(member, r.ports)
