@@ -61,12 +61,18 @@ func (p *prober) sendProbe() {
 	p.pending = append(p.pending[max(0, len(p.pending)-maxBackoffCount):], nonce)
 }
 
+// getNoise returns the part of a gap that may be a wait for this member's processors. Unless those are busy, that is far below their longest wait.
+func (p *prober) getNoise() time.Duration {
+	delay := p.member.Load.ProcessorDelay
+	return max(delay/8, delay-p.member.Timing.TickInterval/2)
+}
+
 func (p *prober) handleProbe(from int, probe *wire.Probe) {
 	now, start := p.member.Now.Counter, &p.starts[from]
 	if !probe.IsPadded {
 		*start = probeStart{nonce: probe.Nonce, receivedAt: now}
 	} else if start.nonce == probe.Nonce {
-		p.member.Send(from, &wire.ProbeReply{Nonce: probe.Nonce, Gap: max(0, now-start.receivedAt-p.member.Load.ProcessorDelay)})
+		p.member.Send(from, &wire.ProbeReply{Nonce: probe.Nonce, Gap: max(0, now-start.receivedAt-p.getNoise())})
 	}
 }
 
@@ -76,8 +82,10 @@ func (p *prober) handleReply(from int, reply *wire.ProbeReply) {
 		return
 	}
 	// A peer cannot claim more than the time since the probe. TCP's slow start takes up to two round trips of that.
-	transferTime := min(max(0, reply.Gap), member.Now.Counter-p.firstSentAt) - 2*member.Distance - member.Load.ProcessorDelay
-	member.Load.LinkDelay = min(max(0, local.SpreadCopyCount*transferTime), member.Timing.MinSpreadTime)
+	transferTime := min(max(0, reply.Gap), member.Now.Counter-p.firstSentAt) - 2*member.Distance - p.getNoise()
+	// A shaper passes a burst at once, so a probe may show only a part of the time that its bytes take under load.
+	const burstFactor = 3
+	member.Load.LinkDelay = min(max(0, burstFactor*local.SpreadCopyCount*transferTime), member.Timing.MinSpreadTime)
 	// Links near the threshold give results on both sides of it, so slow ones count as fast only far below it.
 	threshold := member.Timing.MinSpreadTime
 	if member.SpreadTime > 0 {
