@@ -22,4 +22,8 @@ Each row has 200 episodes of each kind, with 20 liars of 61, in simulated time. 
 The rules with three meet the test's 4 s only by its seed: in 20,000 episodes their maxima were 13.7 s and 9.4 s. Each rule lets liars end the mode sooner where it is needed.
 Until `f+1` peers have reported slow links, fast ones can give the same replies. So a certain bound of 4 s needs 21 probes of 48 KiB in that time, which is a quarter of a link of 1 MB/s.
 
+**Narrowed.** The winner of each race was asked again, and a liar could win by replying before the padding arrived. Two liars then started the mode at every third probe.
+Now the peer of the first fast result stays until a slow one, so an honest one stays for good. Asking it during the recovery too
+shortened the episodes to 1.0 s on average, but would let one liar end the mode on slow links, so that was undone.
+
 **Test.** `TestFalseProbeRepliesDoNotProlongSlowLinks` in `internal/broadcast/election`, expected to fail.

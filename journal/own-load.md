@@ -22,10 +22,11 @@ Other jobs shared it, and its speed varied by a factor of two between runs. So t
 
 | Case | Before | After |
 | --- | --- | --- |
-| 8 cores | 16% accepted | No refusal in five of six runs. A p99 of 1,100 to 3,500, and 350 to 560 in the last second of the three best. The sixth got 5.6 cores. |
+| 8 cores | 16% accepted | With the final rules, one run: no refusal, no change of relay, p50 360 and p99 563. Four runs on the way had no refusal and a p99 of 1,100 to 3,500, and one that got 5.6 cores refused 17%. |
 | 10 cores | not run | p50 88, p99 232 |
 | `four-cores` | not run | About 700/s, one change of relay, and a p99 of 98 two seconds after its end. The two busiest senders lost their time for 0.4 to 2 s. |
 | `slow-disks` | not run | No refusal and no change, a p99 of 2,200, and 44 one second after its end |
+| `medium-bandwidth` | not run | 2 changes of relay, no lapse of time, and about 400/s |
 | `byzantine-mixed`, limit of 30 against 15, four runs in turn on a host that withheld 19 to 51 s of processor time from each pair | p99 441, 186, 142, 198 | 182, 111, 131, 113 |
 | `relay-paused`, one run each there | A stall of 119 | 65 |
 | `TestBacklogReplacesNoRunOfHonestRelays` | 10 changes | At most 2, for five seeds |
@@ -38,6 +39,9 @@ Other jobs shared it, and its speed varied by a factor of two between runs. So t
 - **That the window should follow the processors as it follows the disk.** Larger blocks lengthen those waits, so on 4 cores it held 20,000 bulletins, and 664 got 504.
 - **That a limit in proportion to the wait suffices.** A cycle took 3 waits at 5 ms and 5 to 15 at 30, because blocks grow. So the factor grows too.
 - **That the relay's own disk shows the voters'.** Its estimate fell to a third between two slow writes. The time from the arrival to the votes shows them directly.
+- **That a probe less the longest wait shows links of 7 MB/s.** A shaper passed a third of it at once, and the waits hid the rest: 11 to 15 changes in 10 s.
+  An idle host now subtracts an eighth of that wait, and the result counts three times. On fast links, 446 of 469 results were still 0.
+- **That fewer probes behind a large block keep time at a drop in bandwidth.** The lapse stayed at 140.
 - **That an opener that awaits all nonces keeps the busiest senders' time.** It did not, and was removed.
 
 ## Not built
@@ -49,4 +53,5 @@ Other jobs shared it, and its speed varied by a factor of two between runs. So t
 
 - On 8 cores the profile is flat: streams 10%, the harness 9%, sockets 13%, the store 8%, Go's scheduler 7%, signatures and payloads 6%. The load takes nearly all of the capacity, so a p99 of 300 needs cheaper bulletins.
 - On 4 cores the busiest sender gets an eighth of a core for 640 requests a second. Their goroutines delay its timers by up to 2.5 s, so it needs backpressure before it reads a request.
+- At 7 MB/s the tree carries hardly more bulletins than shards do at 1 MB/s. Shards should start at a higher rate.
 - `twins` on a shared host had 2.5% refusals and 10 changes. The harness's proxies took 4 cores there, and no node can see that delay as its own. The simulated test fails for four of twelve seeds.

@@ -2,6 +2,7 @@ package election
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -39,4 +40,28 @@ func TestFalseProbeRepliesDoNotProlongSlowLinks(t *testing.T) {
 			slowTime/episodeCount, longest, limit)
 	}
 	knownbug.ExpectFailure(t, "F180", violation)
+}
+
+// The faulty peers win every race while they report fast links, and report slow ones whenever no honest peer is asked.
+func TestFaultyPeersDeceiveAMemberOnFastLinksOnlyUntilItKnowsAnHonestOne(t *testing.T) {
+	const probeCount, maxSlowCount = 1000, 30
+	e := startElectionOfSize(t, 61)
+	isFaulty := func(peer int) bool { return peer >= e.GetMemberCount()-e.GetFaultBound() }
+	slowCount := 0
+	for range probeCount {
+		e.AdvanceTime(e.Limits.BlockLifetime)
+		e.prober.requireResult()
+		var peers []int
+		probes := roletest.TakeSent[*wire.Probe](e.Fixture)
+		for _, probe := range probes {
+			peers = append(peers, probe.To)
+		}
+		reply, first := &wire.ProbeReply{Nonce: probes[0].Message.Nonce}, max(0, slices.IndexFunc(peers, isFaulty))
+		if !slices.ContainsFunc(peers, func(peer int) bool { return !isFaulty(peer) }) {
+			reply.Gap, slowCount = time.Hour, slowCount+1
+			e.AdvanceTime(2 * e.Member.Timing.MinTimeout)
+		}
+		e.prober.handleReply(peers[first], reply)
+	}
+	roletest.RequireBetween(t, "count of slow results", slowCount, 0, maxSlowCount)
 }

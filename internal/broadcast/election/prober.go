@@ -16,7 +16,8 @@ type prober struct {
 	pending []uint64
 	// firstSentAt and sentAt are the times of the first and the last of those, and expiresAt that at which the last result ends.
 	firstSentAt, sentAt, expiresAt time.Duration
-	// lastPeer sent the last result, or is this member.
+	// lastPeer sent the first result since the links count as fast, or is this member.
+	// Every first probe asks it, so on fast links an honest one stays, and refutes the faulty ones for good.
 	lastPeer int
 	// isRecovering is true if the last result was below half of the estimate, and the links still count as slow.
 	isRecovering bool
@@ -41,20 +42,19 @@ func (p *prober) requireResult() bool {
 	return p.hasResult()
 }
 
-// sendProbe asks a random peer. A first suspicion pauses the sender, so it also asks the last peer that replied. The first reply decides.
+// sendProbe asks lastPeer, or else a random one. A first suspicion pauses the sender, so it asks another too. The first reply decides.
 func (p *prober) sendProbe() {
 	member, nonce, peerCount := p.member, p.member.Random.Uint64(), 1
 	messages := []wire.Message{&wire.Probe{Nonce: nonce}, &wire.Probe{Nonce: nonce, IsPadded: true}}
 	if p.sentAt = member.Now.Counter; len(p.pending) == 0 {
-		p.firstSentAt = p.sentAt
-	}
-	if len(p.pending) == 0 && member.SpreadTime == 0 {
-		member.ProbingUntil = p.sentAt + member.Timing.AnswerWindow/4 + 4*member.Load.ProcessorDelay
+		if p.firstSentAt = p.sentAt; member.SpreadTime == 0 {
+			member.ProbingUntil = p.sentAt + member.Timing.AnswerWindow/4 + 4*member.Load.ProcessorDelay
+			peerCount++
+		}
 		if member.IsReachablePeer(p.lastPeer) {
 			member.Send(p.lastPeer, messages[0])
 			member.Send(p.lastPeer, messages[1])
-		} else {
-			peerCount++
+			peerCount--
 		}
 	}
 	member.SendToRandomPeers(peerCount, messages...)
@@ -97,7 +97,11 @@ func (p *prober) handleReply(from int, reply *wire.ProbeReply) {
 	if member.SpreadTime <= threshold {
 		member.SpreadTime = 0
 	}
-	member.ProbingUntil, p.lastPeer = 0, from
+	if member.ProbingUntil = 0; member.SpreadTime > 0 {
+		p.lastPeer = member.Self
+	} else if !member.IsReachablePeer(p.lastPeer) || len(p.pending) > 1 {
+		p.lastPeer = from
+	}
 	p.pending, p.expiresAt = nil, member.Now.Counter+max(member.SpreadTime, 4*member.Timing.MinTimeout)
 	// Shards leave at the estimated rate, so the cycles cannot show that the links are fast again. Further results must.
 	if p.isRecovering = isFarBelow && member.SpreadTime > 0; p.isRecovering {
