@@ -61,7 +61,7 @@ func (p *prober) sendProbe() {
 	p.pending = append(p.pending[max(0, len(p.pending)-maxBackoffCount):], nonce)
 }
 
-// getNoise returns the part of a gap that may be a wait for this member's processors. Unless those are busy, that is far below their longest wait.
+// getNoise returns the part of a gap that may be a wait for a processor. On an idle host that is far below the longest wait.
 func (p *prober) getNoise() time.Duration {
 	delay := p.member.Load.ProcessorDelay
 	return max(delay/8, delay-p.member.Timing.TickInterval/2)
