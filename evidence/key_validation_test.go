@@ -19,7 +19,8 @@ func TestLargeRosterRefusesKeysWithTorsion(t *testing.T) {
 		return encodePoint(point.Add(point, torsion))
 	}
 	for _, torsion := range curve.EIGHT_TORSION {
-		terms, identity := evidence.RosterTerms{Epoch: 1, Limits: evidence.ComputeDefaultLimits(memberCount)}, curve.NewEdwardsPoint().Identity()
+		terms := evidence.RosterTerms{Epoch: 1, Limits: evidence.ComputeDefaultLimits(memberCount)}
+		identity := curve.NewEdwardsPoint().Identity()
 		for index := range memberCount {
 			name := fmt.Sprint("node-", index)
 			terms.Members = append(terms.Members,
