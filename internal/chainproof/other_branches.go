@@ -17,6 +17,14 @@ import (
 func (p *Prover) RemoveOtherBranches(
 	ctx context.Context, epoch *Epoch, links []evidence.Delivery, ends []evidence.Position,
 ) []evidence.Delivery {
+	retained, _ := p.CompareBranches(ctx, epoch, links, ends)
+	return retained
+}
+
+// CompareBranches is RemoveOtherBranches that also reports whether one of links is proven to lie on another branch.
+func (p *Prover) CompareBranches(
+	ctx context.Context, epoch *Epoch, links []evidence.Delivery, ends []evidence.Position,
+) (retained []evidence.Delivery, isRefuted bool) {
 	undecided, isRemoved := map[int][]evidence.Delivery{}, map[int]bool{}
 	for _, link := range links {
 		if ready := link.Ready; ends == nil || ready.Height <= ends[ready.Sender].Height {
@@ -47,14 +55,14 @@ func (p *Prover) RemoveOtherBranches(
 			case !isProven && result.isUnopposed[sender]:
 				chain = chain[:index]
 			default:
-				chain, isRemoved[sender] = nil, true
+				chain, isRemoved[sender], isRefuted = nil, true, isRefuted || isProven
 			}
 			if undecided[sender] = chain; len(chain) == 0 {
 				delete(undecided, sender)
 			}
 		}
 	}
-	return slices.DeleteFunc(slices.Clone(links), func(link evidence.Delivery) bool { return isRemoved[link.Ready.Sender] })
+	return slices.DeleteFunc(slices.Clone(links), func(link evidence.Delivery) bool { return isRemoved[link.Ready.Sender] }), isRefuted
 }
 
 // getConfirmationRound returns 0 unless link has a confirmation certificate of its own. No vote precedes its round.

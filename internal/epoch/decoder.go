@@ -112,6 +112,7 @@ func (d *Decoder) readStatus(from int, reader *codec.Reader) *Status {
 		reader.ReadInto(status.Ticket.Proof[:])
 	}
 	status.Pin, status.Reason, status.MissingLinks = evidence.ReadDigest(reader), Reason(reader.ReadUint8()), d.readMissingLinks(reader)
+	status.IsSearching = reader.ReadBool()
 	memberCount := d.file.Roster.GetMemberCount()
 	status.Heights = codec.ReadList(reader, "height", memberCount, reader.ReadUvarint)
 	if status.Heights != nil && len(status.Heights) != memberCount {

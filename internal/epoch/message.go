@@ -87,10 +87,12 @@ type Status struct {
 	// Reason is that of the member's Report. With ReasonRecovery, the member lacks MissingLinks.
 	Reason       Reason
 	MissingLinks []evidence.Loss
+	// IsSearching is true while the member may still find some of MissingLinks in its own files.
+	IsSearching bool
 }
 
 // Append appends: kind u8 | ballot i64 | prepared ballot i64 | has ticket u8 | if so: output [32] | proof [80]
-// | pin [32] | reason u8 | missing links, as losses
+// | pin [32] | reason u8 | missing links, as losses | is searching u8
 // | height count u32 | heights uvarint | tip count u32 | tips.
 func (m *Status) Append(buffer []byte) []byte {
 	buffer = codec.AppendUint64(codec.AppendUint64(append(buffer, kindStatus), uint64(m.Ballot)), uint64(m.PreparedBallot))
@@ -98,6 +100,7 @@ func (m *Status) Append(buffer []byte) []byte {
 		buffer = append(evidence.AppendDigest(buffer, m.Ticket.Output), m.Ticket.Proof[:]...)
 	}
 	buffer = evidence.AppendLosses(append(evidence.AppendDigest(buffer, m.Pin), byte(m.Reason)), m.MissingLinks)
+	buffer = codec.AppendBool(buffer, m.IsSearching)
 	return codec.AppendList(codec.AppendList(buffer, m.Heights, codec.AppendUvarint), m.Tips, appendTip)
 }
 

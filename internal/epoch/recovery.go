@@ -43,18 +43,18 @@ func (c *Closer) addLossStatement(statement *LossStatement) {
 }
 
 // computeRecovery returns the only one that this member proposes or prepares in the current ballot. Its losses are the links
-// that all members lack, except SkippedPeers. It needs a peer's status only if all others lack some link.
+// that all members lack, except SkippedPeers. It needs a member's final list only if all others lack some link.
 func (c *Closer) computeRecovery() (_ evidence.Recovery, isKnown bool) {
 	start, own := c.ballot.expiry.Add(-c.Roster.Limits.BlockLifetime), c.peers[c.Self].status
 	if c.sealedBy == 0 || start < c.sealedBy || own == nil || own.Reason != ReasonRecovery {
 		return evidence.Recovery{}, false
 	}
-	lists, hasAllLists := [][]evidence.Loss{own.MissingLinks}, true
+	lists, hasAllLists := [][]evidence.Loss{own.MissingLinks}, !own.IsSearching
 	for index := range c.peers {
 		if status := c.peers[index].status; index == c.Self || slices.Contains(c.SkippedPeers, index) {
 			continue
 		} else if status != nil && status.Reason == ReasonRecovery {
-			lists = append(lists, status.MissingLinks)
+			lists, hasAllLists = append(lists, status.MissingLinks), hasAllLists && !status.IsSearching
 		} else {
 			hasAllLists = false
 		}

@@ -103,6 +103,8 @@ func TestPrepareRuleOfARecovery(t *testing.T) {
 	requireVerdict("an earlier floor", -time.Microsecond, losses, false)
 	requireVerdict("a later floor", time.Hour, losses, false)
 	requireVerdict("an omitted loss", 0, nil, false)
+	voter.Step(s.getNow(), 0, &Status{Reason: ReasonRecovery, MissingLinks: losses, IsSearching: true})
+	requireVerdict("a loss of links that one peer may still find", 0, losses, false)
 	voter.Step(s.getNow(), 0, &Status{})
 	requireVerdict("a loss that one peer has not stated", 0, losses, false)
 	voter.Step(s.getNow(), 1, &Status{Reason: ReasonRecovery})

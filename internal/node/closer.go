@@ -67,6 +67,7 @@ func newCloserDriver(node *Node, part *history.Part) *closerDriver {
 	config.GetPin = node.pinLogs[node.roster.Epoch].GetRoot
 	config.SkippedPeers, config.IntersectLosses = node.listSkippedPeers(), history.IntersectLosses
 	config.ListMissingLinks = func(isBehind bool) []evidence.Loss { return reconfig.ListMissingLinks(node.history, isBehind) }
+	config.SearchOwnFiles = func() bool { return node.repairs.RequestAdoption() }
 	config.StoreLinks = func(links []evidence.Delivery) bool {
 		err := part.StorePreparedLinks(links)
 		if err != nil {

@@ -45,30 +45,44 @@ func (n *Node) newRepairLoop() *repair.Loop {
 	})
 }
 
-// newAdoption checks the links of a file as it would a peer's, once a quorum is there to compare them.
+// newAdoption checks the links of a file as it would a peer's. A marked restore waits for archive_dir, which may have the only copy.
 func (n *Node) newAdoption(part *history.Part) store.Adoption {
 	return store.Adoption{
 		Now: evidence.Time(time.Now().UnixNano()), AddProcessors: n.service.environment.AddProcessors,
-		IsOnBranch: func(ctx context.Context, links []evidence.Delivery) bool {
-			wait.ForCondition(ctx, minBackfillTimeout, func() bool { return n.GetHealth().HasQuorum })
-			retained := n.backfiller.removeOtherBranches(ctx, part, links)
-			if n.pinLogs[part.File.Roster.Epoch].RequiresProofs() {
-				retained = n.backfiller.prover.SelectProven(ctx, n.backfiller.proofEpochs[part], retained, part.GetRetainedHeads())
-			}
-			return len(retained) == len(links)
-		},
+		WaitsForAccess: n.superblock.IsCopy(),
+		IsOnBranch:     func(ctx context.Context, links []evidence.Delivery) bool { return n.isOnBranch(ctx, part, links) },
 	}
+}
+
+// isOnBranch repeats the comparison of links until enough peers have answered, since the store refuses a file for good.
+func (n *Node) isOnBranch(ctx context.Context, part *history.Part, links []evidence.Delivery) bool {
+	prover, epoch := n.backfiller.prover, n.backfiller.proofEpochs[part]
+	var ends []evidence.Position
+	if part.IsClosed() {
+		ends = part.GetRetainedHeads()
+	}
+	for {
+		wait.ForCondition(ctx, minBackfillTimeout, func() bool { return n.GetHealth().HasQuorum })
+		if retained, isRefuted := prover.CompareBranches(ctx, epoch, links, ends); len(retained) == len(links) {
+			break
+		} else if isRefuted || !wait.ForDuration(ctx, minBackfillTimeout) {
+			return false
+		}
+	}
+	return !n.pinLogs[part.File.Roster.Epoch].RequiresProofs() || len(prover.SelectProven(ctx, epoch, links, ends)) == len(links)
 }
 
 // adoptArchive returns state after the store of the current epoch, which no engine uses, has adopted what archive_dir has of it.
 func (n *Node) adoptArchive(ctx context.Context, state store.State) (store.State, error) {
 	adoption, hasTried := n.newAdoption(n.history.ListParts()[n.roster.Epoch-1]), false
-	for !n.getVoterState().HasAllVotes() {
+	for lastMessage := ""; !n.getVoterState().HasAllVotes(); {
 		hasAdvanced, err := n.store.AdoptFiles(ctx, adoption)
-		if err != nil && ctx.Err() == nil {
-			n.logger.Warn("the adoption of archive_dir has failed: the node fetches the rest from its peers", "error", err)
+		if err != nil && ctx.Err() == nil && err.Error() != lastMessage {
+			lastMessage = err.Error()
+			n.logger.Warn("the adoption of archive_dir has failed", "error", err, "is_repeated", adoption.WaitsForAccess)
 		}
-		if hasTried = hasTried || hasAdvanced || err != nil; !hasAdvanced {
+		hasTried = hasTried || hasAdvanced || err != nil
+		if !hasAdvanced && (err == nil || !adoption.WaitsForAccess || !wait.ForDuration(ctx, storageRetryInterval)) {
 			break
 		}
 	}

@@ -69,10 +69,37 @@ func (l *Loop) listReachablePeers() (peers []int) {
 
 func (l *Loop) newAdoption(e *epoch) store.Adoption {
 	adoption := l.NewAdoption(e.Part)
+	adoption.WaitsForAccess = adoption.WaitsForAccess || l.isAdoptionRequested.Load()
 	if adoption.Fetch = e.fetch; e.IsClosed() {
 		adoption.Ends = e.GetRetainedHeads()
 	}
 	return adoption
+}
+
+// adoptRemainingFiles serves RequestAdoption. It waits neither for a live node, nor for the links at which a closed epoch would start.
+func (l *Loop) adoptRemainingFiles(ctx context.Context, e *epoch) (hasAdvanced bool, err error) {
+	if !l.isAdoptionRequested.Load() || !l.HasEngine() {
+		return false, nil
+	}
+	hasAdvanced, err = e.Store.AdoptOlderFiles(ctx, l.newAdoption(e))
+	if !hasAdvanced && err == nil && e != l.epochs[len(l.epochs)-1] && e.NeedsLinks() {
+		hasAdvanced, err = l.adoptLastLinks(ctx, e)
+	}
+	e.isAdopted.Store(!hasAdvanced && err == nil)
+	return hasAdvanced, err
+}
+
+// adoptLastLinks is Store.AdoptFiles for a closed epoch.
+func (l *Loop) adoptLastLinks(ctx context.Context, e *epoch) (hasAdvanced bool, err error) {
+	hasAdvanced, err = e.Store.AdoptFiles(ctx, l.newAdoption(e))
+	if e.start != nil && !e.Store.IsEmpty() {
+		e.start, e.search = nil, nil
+	}
+	if hasAdvanced {
+		e.isExhausted.Store(false)
+		l.Closed.DeliverLinks(e.Part, nil)
+	}
+	return hasAdvanced, err
 }
 
 // fetchSkippedLinks adopts or fetches what a start from a checkpoint has skipped, while the node is live. It fetches half of the time.
@@ -105,12 +132,10 @@ func (l *Loop) fetchLastLinks(ctx context.Context, e *epoch) (hasAdvanced bool, 
 	}
 	if e.start != nil {
 		return l.fetchStart(ctx, e)
-	} else if hasAdvanced, err := e.Store.AdoptFiles(ctx, l.newAdoption(e)); hasAdvanced {
-		e.isExhausted.Store(false)
-		l.Closed.DeliverLinks(e.Part, nil)
+	} else if hasAdvanced, err := l.adoptLastLinks(ctx, e); hasAdvanced {
 		return true, nil
-	} else if _, isUnsupplied := errors.AsType[*store.UnsuppliedError](err); isUnsupplied {
-		return false, err // The next attempts show whether the links before a file are lost.
+	} else if _, isUnsupplied := errors.AsType[*store.UnsuppliedError](err); isUnsupplied || err != nil && l.newAdoption(e).WaitsForAccess {
+		return false, err // The next attempts show whether the links before a file are lost. A fetched link would end the adoption.
 	}
 	heights := e.ListMissingHeights(store.SkipSender)
 	var links []evidence.Delivery

@@ -73,6 +73,8 @@ type Loop struct {
 	polledHeights []uint64
 	// hasFoundHole is true if the open epoch has needed one since the node was last live.
 	hasFoundHole bool
+	// isAdoptionRequested is true from the first RequestAdoption on.
+	isAdoptionRequested atomic.Bool
 }
 
 // epoch is the state of the jobs for one part.
@@ -88,6 +90,8 @@ type epoch struct {
 	needsSurvey bool
 	// isExhausted is true while the peers supply none of the last links that the closed part lacks.
 	isExhausted atomic.Bool
+	// isAdopted is true if the last adoptRemainingFiles has found no file that fits.
+	isAdopted atomic.Bool
 }
 
 // job is one kind of hole.
@@ -117,6 +121,7 @@ func NewLoop(roster *evidence.Roster, config Config) *Loop {
 // continues for as long as the failures of the previous round have taken.
 func (l *Loop) Run(ctx context.Context) {
 	jobs := []*job{
+		{runStep: l.adoptRemainingFiles, interval: shortInterval, failure: "the recovery waits for the adoption of archive_dir"},
 		{runStep: l.fetchLastLinks, interval: shortInterval, failure: "a closed epoch lacks links: the node tries again"},
 		{runStep: l.pollOpenEpoch, interval: longInterval, failure: "the node waits for a peer that has the links above a hole"},
 		{runStep: l.repairDamage, interval: shortInterval, failure: "damaged links are not repaired: the node tries again"},
@@ -167,6 +172,13 @@ func (j *job) logError(logger *slog.Logger, failed *epoch, err error) {
 		j.lastMessages[failed] = err.Error()
 		logger.Warn(j.failure, "epoch", failed.File.Roster.Epoch, "error", err)
 	}
+}
+
+// RequestAdoption has the stores adopt all that archive_dir has of their missing links, since a recovery may declare those lost.
+// It reports whether that has not ended.
+func (l *Loop) RequestAdoption() (isPending bool) {
+	l.isAdoptionRequested.Store(true)
+	return slices.ContainsFunc(l.epochs, func(each *epoch) bool { return !each.isAdopted.Load() })
 }
 
 // HasTriedClosedEpochs reports whether each closed epoch is complete, or lacks only links that the peers have failed to supply.

@@ -26,15 +26,15 @@ type adoptedFile struct {
 	firstLinks, lastLinks map[int]evidence.Delivery
 	// rows have no history.
 	rows []row
-	run  *index.Run
+	runs []*index.Run
 	// timeFloor is that of progress, and minLatest the lowest Stamp.Latest of a batch.
 	timeFloor, minLatest evidence.Time
 	// hasLateLink concerns only the order within the file. needsReview is true if a release time may not be prompt.
 	hasLateLink, needsReview bool
 }
 
-// readLinks verifies the file and indexes its links, at once. It returns the error of the write of the run.
-func (f *adoptedFile) readLinks(ctx context.Context, a *archive) (err error) {
+// readLinks verifies the file and indexes its links, at once. It returns the error of the write of a run.
+func (f *adoptedFile) readLinks(ctx context.Context, a *archive) (writeError error) {
 	f.firstLinks, f.lastLinks, f.minLatest = map[int]evidence.Delivery{}, map[int]evidence.Delivery{}, math.MaxInt64
 	var verification sync.WaitGroup
 	var evidenceError error
@@ -45,6 +45,13 @@ func (f *adoptedFile) readLinks(ctx context.Context, a *archive) (err error) {
 			return err
 		}
 		f.rows = append(f.rows, a.indexLink(table, newLinkRecord(ordinal, link), removedOffset))
+		if table.CountEntries() >= a.tuning.maxMemtableCount || ordinal+1 == f.End {
+			var run *index.Run
+			if run, writeError = a.runFiles.WriteRun(ordinal+1, table); writeError != nil {
+				return writeError
+			}
+			f.runs, table = append(f.runs, run), index.NewMemtable()
+		}
 		// A part that ends within a run only causes a needless review.
 		unreviewed = append(unreviewed, link)
 		if len(unreviewed) >= a.tuning.roundLinkCount && link.Certificate != nil || ordinal+1 == f.End {
@@ -53,12 +60,9 @@ func (f *adoptedFile) readLinks(ctx context.Context, a *archive) (err error) {
 		}
 		return ctx.Err()
 	})
-	if f.invalidity == nil {
-		f.run, err = a.runFiles.WriteRun(f.End, table)
-	}
 	verification.Wait()
 	f.invalidity = cmp.Or(evidenceError, f.invalidity)
-	return err
+	return writeError
 }
 
 func (f *adoptedFile) addLink(link evidence.Delivery) error {
@@ -126,7 +130,7 @@ func (w *writer) appendFile(file *adoptedFile, keepsLinks bool) error {
 		file.advanceProgress(&next, keepsLinks)
 		next.archiveSize, _ = a.records.getSizes()
 		w.manifest.progress = next
-		if err := w.saveManifest(file.run); err != nil {
+		if err := w.saveManifest(file.runs...); err != nil {
 			return err
 		}
 		a.mutex.Lock()
@@ -134,7 +138,7 @@ func (w *writer) appendFile(file *adoptedFile, keepsLinks bool) error {
 		if file.advanceProgress(&a.progress, keepsLinks); !keepsLinks {
 			a.localStart.Store(file.End)
 		}
-		a.progress.archiveSize, a.runs, w.heads = next.archiveSize, append(slices.Clip(a.runs), file.run), slices.Clone(next.heads)
+		a.progress.archiveSize, a.runs, w.heads = next.archiveSize, slices.Concat(a.runs, file.runs), slices.Clone(next.heads)
 		wait.SendSignal(a.compactionRequests)
 		return nil
 	})

@@ -18,8 +18,8 @@ import (
 // link is the sum of all heights before it, so a file fits wherever its links extend the heads, whichever store has written it.
 // The store takes the file's order, derives the rows and the index, and refers to the file instead of writing another.
 
-// maxAdoptedFileCount bounds the files that are verified at once, each with about 60 MB of memory and two cores.
-const maxAdoptedFileCount = 12
+// maxAdoptedFileCount bounds the files that are verified at once, each with about 15 MB of memory and two cores.
+const maxAdoptedFileCount = 6
 
 // Adoption is the parameters of AdoptFiles.
 type Adoption struct {
@@ -29,6 +29,8 @@ type Adoption struct {
 	Now evidence.Time
 	// IsOnBranch reports whether links, which are verified, are on the group's chains. A discarded branch has certificates too.
 	IsOnBranch func(ctx context.Context, links []evidence.Delivery) bool
+	// WaitsForAccess makes an inaccessible file or directory an error. Otherwise it counts as absent.
+	WaitsForAccess bool
 	// AddProcessors, if not nil, is called before files are verified, and its result afterwards.
 	AddProcessors func() (restore func())
 	// Fetch supplies the links between two files, if there are Ends. Otherwise the adoption ends at the first gap.
@@ -78,6 +80,11 @@ func (s *Store) AdoptFiles(ctx context.Context, adoption Adoption) (hasAdvanced 
 	if current.copiedCount != current.linkCount || current.base.linkCount > 0 || s.retention.hasRefusedOwnFile.Load() {
 		return false, nil
 	}
+	if d.WaitsForAccess && current.linkCount == 0 {
+		if err := d.files.Create(); err != nil {
+			return false, fmt.Errorf("adopt archive files: %w", err)
+		}
+	}
 	candidates := d.listCandidates(current.linkCount)
 	switch {
 	case len(candidates) > 0 && candidates[0].First == current.linkCount:
@@ -85,6 +92,9 @@ func (s *Store) AdoptFiles(ctx context.Context, adoption Adoption) (hasAdvanced 
 	case len(candidates) > 0 && d.Ends != nil && d.Fetch != nil:
 		err = d.fillGap(ctx, &current, candidates[0])
 	default:
+		if d.WaitsForAccess {
+			s.reportUncertifiedHeads()
+		}
 		return false, nil
 	}
 	return err == nil, err
@@ -118,13 +128,17 @@ func (d *adopter) listCandidates(first uint64) []periodfile.File {
 	return nil
 }
 
-// refuseFile keeps this process from trying file again.
-func (d *adopter) refuseFile(file periodfile.File, cause error) {
+// refuseFile keeps this process from trying file again, unless it returns the cause as one that may end.
+func (d *adopter) refuseFile(file periodfile.File, cause error) error {
+	if d.WaitsForAccess && isAccessError(cause) {
+		return fmt.Errorf("adopt archive files: %w", cause)
+	}
 	d.store.retention.refusedFiles.Store(file, struct{}{})
 	if !file.IsReference() { // fillGap would write it again and again.
 		d.store.retention.hasRefusedOwnFile.Store(true)
 	}
 	d.store.logger.Warn("an archive file is not adopted: the node fetches its links", "file", d.files.DescribeFile(file), "cause", cause)
+	return nil
 }
 
 // adoptFiles adds candidates[0], which starts at the link count, and the files that continue it, up to one that it refuses.
@@ -160,8 +174,8 @@ func (d *adopter) adoptFiles(ctx context.Context, candidates []periodfile.File) 
 		if isFitting = isFitting && failure == nil; isFitting {
 			isFitting, failure = d.adoptFile(ctx, batch[0])
 		}
-		if !isFitting && batch[0].run != nil && d.writer.getFailure() == nil { // After a failure, the manifest may name the run.
-			failure = errors.Join(failure, a.runFiles.DeleteRuns(batch[0].run))
+		if !isFitting && d.writer.getFailure() == nil { // After a failure, the manifest may name the runs.
+			failure = errors.Join(failure, a.runFiles.DeleteRuns(batch[0].runs...))
 		}
 	}
 	return failure
@@ -173,13 +187,12 @@ func (d *adopter) adoptFile(ctx context.Context, file *adoptedFile) (isAdopted b
 		return false, cmp.Or(ctx.Err(), file.failure)
 	}
 	if cause := cmp.Or(file.invalidity, d.checkChains(file)); cause != nil {
-		d.refuseFile(file.File, cause)
-		return false, nil
+		return false, d.refuseFile(file.File, cause)
 	} else if !d.IsOnBranch(ctx, file.listLastLinks()) {
-		if ctx.Err() == nil {
-			d.refuseFile(file.File, errors.New("its links are not known to be on the group's branch"))
+		if ctx.Err() != nil {
+			return false, ctx.Err()
 		}
-		return false, ctx.Err()
+		return false, d.refuseFile(file.File, errors.New("its links are not known to be on the group's branch"))
 	}
 	if err := errors.Join(d.files.Create(), d.files.AddReference(file.File)); err != nil {
 		return false, fmt.Errorf("adopt %s: %w", d.files.DescribeFile(file.File), err)

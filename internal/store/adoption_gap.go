@@ -35,8 +35,7 @@ type gapFile struct {
 func (d *adopter) fillGap(ctx context.Context, current *progress, later periodfile.File) error {
 	gap, err := d.newGapFile(current, later)
 	if err != nil {
-		d.refuseFile(later, err)
-		return nil
+		return d.refuseFile(later, err)
 	}
 	held := linkorder.NewQueue(len(gap.heads))
 	for gap.End < gap.maxEnd && gap.size < d.store.tuning.periodFileSize {
@@ -65,8 +64,7 @@ func (d *adopter) fillGap(ctx context.Context, current *progress, later periodfi
 		}
 	}
 	if gap.First == gap.End {
-		d.refuseFile(later, errors.New("no peer has the links before it"))
-		return nil
+		return d.refuseFile(later, errors.New("no peer has the links before it"))
 	}
 	return d.writeGapFile(ctx, gap)
 }

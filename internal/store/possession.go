@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"io/fs"
 	"slices"
 	"sort"
@@ -54,17 +55,44 @@ func (s *Store) readSuppliedLink(sender int, height uint64) (*evidence.Link, err
 		links, err = readArchive(s, func(a *archive) ([]evidence.Delivery, error) { return scan.readUpTo(a, 1) })
 		links = dropUncertified(links)
 	}
-	if len(links) == 0 {
-		return nil, cmp.Or(err, ErrNotFound)
+	if len(links) > 0 {
+		return links[0].Link, nil
+	} else if errors.Is(err, ErrNotFetched) && height > s.GetSkippedHeight(sender) && s.isHeadUnsupplied(sender) {
+		return nil, fmt.Errorf("%w: no certificate follows the link at height %d of sender %d", ErrDamaged, height, sender)
 	}
-	return links[0].Link, nil
+	return nil, cmp.Or(err, ErrNotFound)
+}
+
+// isHeadUnsupplied reports whether the head of sender is listed as damaged, or declared lost.
+func (s *Store) isHeadUnsupplied(sender int) bool {
+	height := s.GetHead(sender).Height
+	s.damage.mutex.Lock()
+	defer s.damage.mutex.Unlock()
+	return s.damage.holes.hasLink(sender, height) || s.getLosses().holes.hasLink(sender, height)
+}
+
+// reportUncertifiedHeads lists each head without a certificate as damaged. An adoption leaves one if its last file ends inside a run,
+// since that file lacks the payloads of the run's further links. No peer accepts such a head, so a restored group would wait for it.
+func (s *Store) reportUncertifiedHeads() {
+	for sender, head := range s.GetHeads() {
+		if head.Height <= s.GetSkippedHeight(sender) || s.parent != nil {
+			continue
+		} else if _, err := s.readSuppliedLink(sender, head.Height); errors.Is(err, ErrNotFetched) {
+			s.addDamage(Hole{sender, head.Height, head.Height})
+		}
+	}
+}
+
+// isAccessError reports whether err is a failure to reach a file, which says nothing about its bytes.
+func isAccessError(err error) bool {
+	_, isPathError := errors.AsType[*fs.PathError](err)
+	return isPathError && !errors.Is(err, syscall.EIO)
 }
 
 // isPermanentDamage reports whether readError shows that the stored bytes of a link are wrong.
 // A file that is missing, inaccessible or slow may return, and a rebuild or a migration may find the link.
 func (s *Store) isPermanentDamage(readError error) bool {
-	_, isAccessError := errors.AsType[*fs.PathError](readError)
-	mayReturn := isAccessError && !errors.Is(readError, syscall.EIO) || errors.Is(readError, periodfile.ErrMissing) ||
+	mayReturn := isAccessError(readError) || errors.Is(readError, periodfile.ErrMissing) ||
 		errors.Is(readError, errNoDirectory) || errors.Is(readError, errUnchecked)
 	isRebuilding := slices.ContainsFunc(append(s.listOlderStores(), s), func(each *Store) bool { return each.damage.isIndexDamaged.Load() })
 	return errors.Is(readError, errDeclaredLost) || errors.Is(readError, ErrDamaged) && !mayReturn && !isRebuilding
