@@ -22,7 +22,7 @@ Other jobs shared it, and its speed varied by a factor of two between runs. So t
 
 | Case | Before | After |
 | --- | --- | --- |
-| 8 cores | 16% accepted | With the final rules, one run: no refusal, no change of relay, p50 360 and p99 563. Four runs on the way had no refusal and a p99 of 1,100 to 3,500, and one that got 5.6 cores refused 17%. |
+| 8 cores | 16% accepted | With the final rules, two runs: no refusal, no change of relay, p50 360 and 245, p99 563 and 466. Four runs on the way had no refusal and a p99 of 1,100 to 3,500, and one that got 5.6 cores refused 17%. |
 | 10 cores | not run | p50 88, p99 232 |
 | `four-cores` | not run | About 700/s, one change of relay, and a p99 of 98 two seconds after its end. The two busiest senders lost their time for 0.4 to 2 s. |
 | `slow-disks` | not run | No refusal and no change, a p99 of 2,200, and 44 one second after its end |
@@ -55,3 +55,4 @@ Other jobs shared it, and its speed varied by a factor of two between runs. So t
 - On 4 cores the busiest sender gets an eighth of a core for 640 requests a second. Their goroutines delay its timers by up to 2.5 s, so it needs backpressure before it reads a request.
 - At 7 MB/s the tree carries hardly more bulletins than shards do at 1 MB/s. Shards should start at a higher rate.
 - `twins` on a shared host had 2.5% refusals and 10 changes. The harness's proxies took 4 cores there, and no node can see that delay as its own. The simulated test fails for four of twelve seeds.
+- The stalling relay of the runs of `byzantine-mixed` above began with stalls of 30, so the new limit replaced it at once. One that stays below 15 was not measured.
