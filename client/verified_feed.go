@@ -50,9 +50,10 @@ func newVerifiedFeed(options *SubscribeOptions, nodes *failover) *verifiedFeed {
 
 func (f *verifiedFeed) getConnection() *upstream.Connection {
 	node := f.nodes.getNode()
-	return &upstream.Connection{OpenResponse: func(ctx context.Context, path string, parameters url.Values) (io.ReadCloser, error) {
+	openResponse := func(ctx context.Context, path string, parameters url.Values) (io.ReadCloser, error) {
 		return node.openDownload(ctx, path, parameters, nil, scanTimeouts)
-	}}
+	}
+	return &upstream.Connection{OpenResponse: openResponse, DropsCoveredCertificates: true}
 }
 
 // limitRequest bounds a whole request, since a faulty node can send a little at a time.

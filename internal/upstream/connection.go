@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"io"
 	"net/url"
+	"slices"
 	"strconv"
 	"sync/atomic"
 
@@ -29,6 +30,9 @@ const MaxTimeoutShift = 4
 type Connection struct {
 	// OpenResponse returns the body of a successful GET request, which the caller closes.
 	OpenResponse func(ctx context.Context, path string, parameters url.Values) (io.ReadCloser, error)
+	// DropsCoveredCertificates is for a caller that keeps no evidence. In a frame of a two-phase epoch, only each sender's last link
+	// then has its certificate, which confirms the ancestors too.
+	DropsCoveredCertificates bool
 
 	transferCount atomic.Int32
 }
@@ -110,6 +114,9 @@ func (c *Connection) ReadLinks(
 		}
 		supply, err := wire.DecodeLongSupply(roster, frame)
 		if err == nil {
+			if c.DropsCoveredCertificates && roster.IsTwoPhase() {
+				dropCoveredCertificates(roster, supply.Deliveries)
+			}
 			err = verifier.Prepare(supply).Run()
 		}
 		if err != nil {
@@ -117,6 +124,17 @@ func (c *Connection) ReadLinks(
 		} else if !visit(supply.Deliveries) {
 			return nil
 		}
+	}
+}
+
+// dropCoveredCertificates requires that each sender's links form one chain that ends with a certificate.
+func dropCoveredCertificates(roster *evidence.Roster, links []evidence.Delivery) {
+	isCovered := make([]bool, roster.GetMemberCount())
+	for index, link := range slices.Backward(links) {
+		if isCovered[link.Ready.Sender] {
+			links[index].Certificate = nil
+		}
+		isCovered[link.Ready.Sender] = true
 	}
 }
 
