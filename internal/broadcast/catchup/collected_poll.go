@@ -132,13 +132,25 @@ func (p *Poll) verifyCertificate() {
 	for _, asked := range slices.Backward(p.requests) {
 		if certificate := asked.certificate; certificate != nil && p.hasStored(certificate.Heights) {
 			asked.isVerifying = true
-			message := wire.BuildPollMessage(p.member.Roster, wire.NewPollProposal(certificate.Nonces, certificate.Heights).ComputeDigest())
-			p.member.VerifyLater(message, certificate.Signatures, func(invalidMembers []int) {
-				p.handleVerdict(asked, len(invalidMembers) == 0)
-			})
+			p.verifyLater(certificate, func(isValid bool) { p.handleVerdict(asked, isValid) })
 			return
 		}
 	}
+}
+
+func (p *Poll) verifyLater(certificate *wire.PollCertificate, handleVerdict func(isValid bool)) {
+	message := wire.BuildPollMessage(p.member.Roster, wire.NewPollProposal(certificate.Nonces, certificate.Heights).ComputeDigest())
+	p.member.VerifyLater(message, certificate.Signatures, func(invalidMembers []int) { handleVerdict(len(invalidMembers) == 0) })
+}
+
+// findCertificateAfter returns the unverified certificate of a request after the counter value since, or nil and since.
+func (p *Poll) findCertificateAfter(since time.Duration) (_ *wire.PollCertificate, requestedAt time.Duration) {
+	for _, asked := range p.requests {
+		if requestedAt = asked.expiresAt - ComputeMaxLag(p.member.Roster); asked.certificate != nil && requestedAt > since {
+			return asked.certificate, requestedAt
+		}
+	}
+	return nil, since
 }
 
 func (p *Poll) handleVerdict(asked *collectedRequest, isValid bool) {

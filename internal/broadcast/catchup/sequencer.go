@@ -46,11 +46,15 @@ type survey struct {
 	// replies and dueAt are indexed by member. A reply is nil until it arrives.
 	replies [][]uint64
 	dueAt   []time.Duration
-	// bounds is nil until q members have replied. It has each sender's q-th smallest height, which includes every link that n-q+1
+	// bounds is nil until q members have replied, or takeCertificate sets it.
+	// It has each sender's q-th smallest height, which includes every link that n-q+1
 	// honest members had delivered before the requests. Once all honest members have replied, one of them can supply it.
 	bounds      []uint64
 	replyCount  int
 	hasNewReply bool
+	// If usesCertificates, each certificate of the poll for a request after the counter value certifiedAt gives bounds too.
+	usesCertificates bool
+	certifiedAt      time.Duration
 }
 
 // NewSequencer returns the Sequencer of a member that is not current. chains counts the links in held as delivered.
@@ -116,11 +120,39 @@ func (s *Sequencer) startSurvey() {
 		s.survey.horizon = max(s.survey.horizon, s.member.Now.Time.Earliest)
 	}
 	s.recordReply(s.member.Self, listHeights(s.chains, memberCount, true))
+	// Busy hosts that have lost their currency together would starve the time rounds with n² requests.
+	if now := s.member.Now; now.IsHostBusy && s.poll.collector != nil && s.member.VoterState == wire.VoterRejoined {
+		s.survey.usesCertificates, s.survey.certifiedAt = true, now.Counter
+		s.survey.dueAt = slices.Repeat([]time.Duration{now.Counter + 2*ComputeMaxLag(s.member.Roster)}, memberCount)
+	}
+}
+
+// takeCertificate lowers the bounds to the next certificate's heights, which cover all that was delivered before
+// its request. A faulty collector's can be too high, so the later ones count too.
+func (s *Sequencer) takeCertificate() {
+	survey := s.survey
+	certificate, requestedAt := s.poll.findCertificateAfter(survey.certifiedAt)
+	if survey.certifiedAt = requestedAt; certificate == nil {
+		return
+	}
+	s.poll.verifyLater(certificate, func(isValid bool) {
+		if !isValid {
+			return
+		} else if survey.bounds == nil {
+			survey.bounds = slices.Clone(certificate.Heights)
+		}
+		for sender, height := range certificate.Heights {
+			survey.bounds[sender] = min(survey.bounds[sender], height)
+		}
+	})
 }
 
 // Tick counts the replies beyond the first quorum, which outvote false heights, and repeats requests.
 func (s *Sequencer) Tick() {
-	if s.survey != nil && s.survey.hasNewReply && s.survey.bounds != nil {
+	if s.survey != nil && s.survey.usesCertificates {
+		s.takeCertificate()
+	}
+	if s.survey != nil && s.survey.hasNewReply && s.survey.replyCount >= s.member.Roster.GetQuorumSize() {
 		s.computeBounds()
 	}
 	s.sendRequests()
