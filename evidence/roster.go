@@ -59,7 +59,9 @@ func ComputeDefaultLimits(memberCount int) Limits {
 		StampWindow:          8 * time.Millisecond,
 	}
 	if memberCount > MaxSmallGroupSize {
-		limits.MaxReadingWidth, limits.BlockLifetime, limits.StampWindow = 4*time.Second, 10*time.Second, 50*time.Millisecond
+		limits.MaxReadingWidth, limits.BlockLifetime = 4*time.Second, 10*time.Second
+		// Every echo waits for the part of the width of trusted time that exceeds the window. That width grows with the group.
+		limits.StampWindow = max(50*time.Millisecond, time.Duration(memberCount/5)*time.Millisecond)
 	}
 	return limits
 }

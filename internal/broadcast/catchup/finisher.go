@@ -97,10 +97,10 @@ func (f *Finisher) Tick() {
 	}
 }
 
-// getDueTimes returns nextAt and steadyAt of timer. On a busy host, drawAttempt replaces their random part and their backoff.
+// getDueTimes returns nextAt and steadyAt of timer. If drawsAttempts, drawAttempt replaces their random part and their backoff.
 func (f *Finisher) getDueTimes(timer *finishTimer) (dueAt, steadyDueAt time.Duration) {
 	dueAt, steadyDueAt = timer.nextAt, timer.steadyAt
-	if f.member.IsBusy() {
+	if f.drawsAttempts() {
 		dueAt, steadyDueAt = timer.startedAt+f.getBaseDelay(), timer.startedAt+f.getSteadyDelay()
 	}
 	// On slow links no wait shows that the relay ignores a link, unless it is idle or has served a later one. Later attempts send links.
@@ -111,11 +111,14 @@ func (f *Finisher) getDueTimes(timer *finishTimer) (dueAt, steadyDueAt time.Dura
 	return dueAt, steadyDueAt
 }
 
-// drawAttempt limits all busy hosts together to about one attempt in each RelayTimeout, for any number of due senders. An attempt
+// drawsAttempts holds where the attempts of many members would prolong a stall. In a large group, one takes 55 MB at 1,000 members.
+func (f *Finisher) drawsAttempts() bool { return f.member.IsBusy() || f.member.Roster.IsLargeGroup() }
+
+// drawAttempt limits all members together to about one attempt in each RelayTimeout, for any number of due senders. An attempt
 // sends a certificate directly to each peer, and with links of n senders the first of n timers expires at all members together.
 func (f *Finisher) drawAttempt() bool {
 	member := f.member
-	if !member.IsBusy() {
+	if !f.drawsAttempts() {
 		return true
 	}
 	meanInterval := time.Duration(len(f.timers)) * member.RelayTimeout
@@ -130,8 +133,8 @@ func (f *Finisher) startAttempt(dueSenders []int) {
 	f.startTimer(&f.timers[oldest])
 	f.relayLinks(oldest)
 	for _, sender := range dueSenders {
-		// Busy hosts make too few attempts to serve the faulty senders one at a time.
-		if f.member.IsBusy() && sender != oldest {
+		// Drawn attempts are too few to serve the faulty senders one at a time.
+		if f.drawsAttempts() && sender != oldest {
 			f.relay.QueueLinkConfirmation(sender, f.timers[sender].height)
 		}
 	}

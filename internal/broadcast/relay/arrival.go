@@ -36,7 +36,8 @@ type arrivalPredictor struct {
 	retry arrivalSample
 }
 
-// arrivalSample is the time from the departure of a block of size to its arrival.
+// arrivalSample is the time from the departure of a block of size to its arrival. It excludes the width of trusted
+// time, which in a large group is most of a stated arrival, and changes with each time round.
 type arrivalSample struct {
 	size  int64
 	delay time.Duration
@@ -46,6 +47,8 @@ type blockArrivals struct {
 	digest evidence.Digest
 	size   int64
 	sentAt evidence.Time
+	// width is that of trusted time at sentAt.
+	width time.Duration
 	// latests is indexed by voter. It has the latest bound of the arrival, or 0.
 	latests []evidence.Time
 }
@@ -57,14 +60,14 @@ func (b *blockArrivals) computeDelay(roster *evidence.Roster) (delay time.Durati
 		return 0, false
 	}
 	slices.Sort(latests)
-	return time.Duration(max(0, latests[len(latests)-1-roster.GetFaultBound()]-b.sentAt)), true
+	return time.Duration(max(0, latests[len(latests)-1-roster.GetFaultBound()]-b.sentAt.Add(b.width))), true
 }
 
 // computeNominalDelay returns the delay of a block of size on idle hosts. Busy ones multiply all of it.
 func (p *arrivalPredictor) computeNominalDelay(size int64) time.Duration {
 	member := p.member
 	byteTime := max(fastByteTime, slowCopyCount*member.GetByteTime())
-	fixedDelay := max(minFixedDelay, member.Timing.MinCycleTime) + member.Distance + member.Now.Time.GetWidth()
+	fixedDelay := max(minFixedDelay, member.Timing.MinCycleTime) + member.Distance
 	return fixedDelay + time.Duration(overheadSize+size)*byteTime
 }
 
@@ -102,7 +105,7 @@ func (p *arrivalPredictor) chooseRound(size int64) evidence.Time {
 		p.hasSlowLinks, p.samples, p.recent = hasSlowLinks, nil, nil
 	}
 	p.recordSamples()
-	delay := max(p.predictDelay(size), p.scaleSample(p.retry, size)) - member.Roster.Limits.StampWindow
+	delay := max(p.predictDelay(size), p.scaleSample(p.retry, size)) + member.Now.Time.GetWidth() - member.Roster.Limits.StampWindow
 	p.retry.delay = 0
 	return max(p.getEarliestRound(), member.Now.Time.Earliest.Add(min(delay, member.Roster.ComputeVotingTime())))
 }
@@ -111,7 +114,7 @@ func (p *arrivalPredictor) chooseRound(size int64) evidence.Time {
 func (p *arrivalPredictor) recordBlock(block *wire.Block, size int64) {
 	p.recordSamples()
 	p.lastRound, p.recent = block.Round, append(p.recent, &blockArrivals{
-		digest: block.Digest, size: size, sentAt: p.member.Now.Time.Earliest,
+		digest: block.Digest, size: size, sentAt: p.member.Now.Time.Earliest, width: p.member.Now.Time.GetWidth(),
 		latests: make([]evidence.Time, p.member.Roster.GetMemberCount()),
 	})
 }
@@ -143,12 +146,15 @@ func (p *arrivalPredictor) recordVote(vote *wire.Vote) {
 // the prediction grows by a bounded factor, unless the links are slow or suspect.
 func (p *arrivalPredictor) recordMiss(missed *tally) {
 	const maxGrowthFactor = 4
-	arrivals := blockArrivals{sentAt: missed.stampEnd.Add(-missed.predictedDelay), latests: make([]evidence.Time, len(missed.votes))}
+	width := p.member.Now.Time.GetWidth()
+	arrivals := blockArrivals{
+		sentAt: missed.stampEnd.Add(-missed.predictedDelay), width: width, latests: make([]evidence.Time, len(missed.votes)),
+	}
 	for index, vote := range missed.votes {
 		arrivals.latests[index] = max(1, vote.Interval.Latest)
 	}
 	observed, _ := arrivals.computeDelay(p.member.Roster)
-	predicted := max(missed.predictedDelay, p.member.Roster.Limits.StampWindow/4)
+	predicted := max(missed.predictedDelay-width, p.member.Roster.Limits.StampWindow/4)
 	p.retry = arrivalSample{estimateBlockSize(missed.block), max(observed+observed/4, 2*predicted)}
 	if p.member.GetLinks().ByteTime == 0 {
 		p.retry.delay = min(p.retry.delay, maxGrowthFactor*(predicted+p.member.Load.ProcessorDelay))
