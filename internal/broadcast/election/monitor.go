@@ -107,9 +107,13 @@ func (m *monitor) mayBeBeaten() bool {
 	return m.cycleCount >= 100 && m.cycleSum/m.cycleCount > m.getFloor()*tolerancePercent/100
 }
 
-// getStallLimit returns the time by which one cycle may exceed the usual one.
+// getStallLimit returns the time by which one cycle may exceed the usual one. The complaints alone take n² messages,
+// and delay every host of a large group by more than a shorter stall would.
 func (m *monitor) getStallLimit() time.Duration {
-	return max(m.applyBackoff(m.member.Timing.MinTimeout/4), m.getAllowance(), m.getHostLimit())
+	const pairTime = 2 * time.Microsecond
+	memberCount := time.Duration(m.member.Roster.GetMemberCount())
+	changeTime := min(memberCount*memberCount*pairTime, m.member.Roster.Limits.BlockLifetime/4)
+	return max(m.applyBackoff(m.member.Timing.MinTimeout/4), m.getAllowance(), m.getHostLimit(), changeTime)
 }
 
 // getLimit is getStallLimit for the waits that span several cycles, or a change of relay.

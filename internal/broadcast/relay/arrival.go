@@ -89,8 +89,10 @@ func (p *arrivalPredictor) predictDelay(size int64) time.Duration {
 		delays[index] = p.scaleSample(sample, size)
 	}
 	lastDelay := slices.Min(delays[len(delays)-2:])
+	// The samples and ProcessorDelay outlast an overload, and the voters' waits would prolong it.
+	maxDelay := 3*slices.Max(delays[len(delays)-2:]) + window
 	slices.Sort(delays)
-	return max(min(delays[len(delays)-2], 2*delays[(len(delays)-1)/2]+window), lastDelay) + margin
+	return min(max(min(delays[len(delays)-2], 2*delays[(len(delays)-1)/2]+window), lastDelay)+margin, maxDelay)
 }
 
 // getEarliestRound returns the round of a block that leaves now without fresh links.
