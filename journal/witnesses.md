@@ -58,13 +58,23 @@ A change delays 100 to 200 bulletins beyond 1.5 times the usual p99, which is 0.
 | | Stall without liars | With liars: mean and longest of 12 seeds |
 | --- | --- | --- |
 | A limit of 30 for one cycle | 60 | 74 and 101, of 8 seeds |
-| **A limit of 15, and no wait for the previous relay's ticket** | 43 | 61 and 75 |
+| A limit of 15, and no wait for the previous relay's ticket | 43 | 61 and 75 |
 | The first repair after three times the receipts of the root's children | | The same, in every seed |
 | Two spare forwarders for each member with a new parent | | 49 and 74. But spare copies won races in healthy trees, which counted as losses: 389 receipts on arrival in place of 60. |
 | The same, and the member stays with the first forwarder | | 49 and 57. But some forwarders then had 16 children, and a drop in bandwidth interrupted time in four of six seeds. |
-| The same for a new tree only, and a parent that has served any member gets no blame | | 49 and 60. The drop interrupts time in 1 of 18 seeds, against 5 without spares. But that one is the seed of its test, so the spares wait for the fix of K24. They are in the commit "Keep a new tree balanced after its spare copies". |
+| **The same for a new tree only, and a parent that has served any member gets no blame** | | 49 and 60. The drop interrupts time in 1 of 18 seeds, against 5 without spares. |
 
 Of the 43, the timeout takes 18, the two rounds of messages 4, the submissions 6, and the first block with its certificate 15.
+
+On real nodes (61 on an idle 32-core AMD EPYC, 3,000 bulletins/s, in turn), `byzantine-mixed` had these p99:
+
+| | 10 s | 5 s |
+| --- | --- | --- |
+| Without spares | 375, 65, 64 | 70, 135, 70 |
+| With spares | 62, 57, 60 | 80, 62, 88 |
+
+The stalling relay still began at 30 there, which is above the limit, so these figures omit a liar that stays within it.
+The 375 is a run of three honest relays that were replaced. Otherwise the first relay lasts 30 to 70, and the first second has a p99 of 80 to 120, against 40 to 65 later and 41 without faults.
 
 Not built:
 

@@ -40,6 +40,30 @@ func (r *repairer) planRepair(tracked *flight) []branch {
 	return append(references, r.planCopies(tracked, remaining)...)
 }
 
+// planSpareRoutes returns references by which each member of a tree that has served nobody yet also gets the message
+// from the next forwarders of branches. A new relay's first block then needs no repair unless three in a row are faulty.
+func (t *topology) planSpareRoutes(branches []branch) (references []branch) {
+	const spareCount = 2
+	if slices.ContainsFunc(branches, func(top branch) bool { return t.vertices[top.member].servedChildCount > 0 }) {
+		return nil
+	}
+	branches = slices.DeleteFunc(slices.Clone(branches), func(top branch) bool { return len(top.routes) == 0 })
+	for index, top := range branches {
+		reference := branch{member: top.member, isReference: true}
+		for offset := 1; offset <= spareCount && offset < len(branches); offset++ {
+			for _, route := range branches[(index+offset)%len(branches)].routes {
+				if len(reference.routes) < t.shape.getMaxChildCount() {
+					reference.routes = append(reference.routes, Route{Member: route.Member, Parent: top.member})
+				}
+			}
+		}
+		if len(reference.routes) > 0 {
+			references = append(references, reference)
+		}
+	}
+	return references
+}
+
 // listProvenForwarders returns an empty reference for each member that has served
 // tracked to over half as many members as the best. Their uplinks have sent it.
 func (r *repairer) listProvenForwarders(tracked *flight) (references []branch) {

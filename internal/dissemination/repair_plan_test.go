@@ -67,9 +67,21 @@ func TestForwarderResolvesAReferenceOnlyWithinLimits(t *testing.T) {
 		root     int
 		sequence uint64
 		expected int
-	}{{root, 0, 0}, {root, 4, 0}, {50, 3, 0}, {root, 3, size}, {root, 3, size}, {root, 3, 0}} {
+	}{{root, 0, 0}, {root, 4, 0}, {50, 3, 0}, {root, 3, size}, {root, 3, size}, {root, 3, size}, {root, 3, size}, {root, 3, 0}} {
 		if count := countForwardedBytes(step.root, step.sequence, block[:1]); count != step.expected {
 			t.Errorf("step %d: the forwarder sends %d bytes, expected %d", index, count, step.expected)
 		}
+	}
+}
+
+func TestFirstBlockPassesTwoFaultyForwardersWithoutARepair(t *testing.T) {
+	s := newSimulation(t, 61, 1)
+	tree := s.hosts[root].tree
+	s.fault, s.faultyMembers = faults["drop"], map[int]bool{}
+	for _, child := range tree.topology.listBranches()[:2] {
+		s.faultyMembers[child.member] = true
+	}
+	if s.sendBlocks(3); tree.GetRepairCount() > 0 {
+		t.Errorf("the root sends %d repairs, expected none", tree.GetRepairCount())
 	}
 }

@@ -27,6 +27,8 @@ type flight struct {
 	defersReceipts bool
 	// isRetired is true for a block of a replaced relay, and for a stalled one. mayStall is true for a block that left on fast links.
 	isRetired, mayStall bool
+	// hasSpareRoutes is true if some members get the message from further forwarders at once.
+	hasSpareRoutes bool
 	// recipients is indexed by member.
 	recipients                                      []recipient
 	recipientCount, receiptCount, childReceiptCount int
@@ -162,7 +164,9 @@ func (r *repairer) recordDelays() {
 				continue
 			}
 			delay := lossDelay
-			if recipient.isConfirmed && !recipient.isLost {
+			// A spare copy may only have been faster, if the parent has served others.
+			isExcused := tracked.hasSpareRoutes && tracked.recipients[recipient.parent].servedCount > 0
+			if recipient.isConfirmed && (!recipient.isLost || isExcused) {
 				delay = min(max(float64(recipient.transitTime-reference-tolerance)/float64(tolerance), 0), maxDelay)
 			}
 			recipient.isRecorded = true

@@ -223,7 +223,8 @@ func (s *simulation) receiveMessage(from, to int, data []byte) {
 			s.receiveMessage(reply.Member, to, reply.Vote)
 		}
 		if arrival != nil {
-			if !arrival.DefersReceipt {
+			// A reference causes no receipt of its forwarder.
+			if envelope, _ := DecodeEnvelope(s.roster, data); !arrival.DefersReceipt && !envelope.isReference() {
 				s.promptCount++
 			}
 			if h.tree.Forward(arrival); arrival.IsNew && wire.Kind(arrival.Message[0]) != wire.KindCertificate {

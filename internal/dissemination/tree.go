@@ -98,7 +98,11 @@ func (t *Tree) Broadcast(now time.Duration, message []byte) {
 			(t.usesCollectors || !t.topology.takeChange() || !t.promptReceipts.TryCharge(now, promptReceiptCost, promptReceiptBurst))
 		started.mayStall = wire.Kind(message[0]) == wire.KindBlock && t.repairer.byteTime == 0
 		t.repairer.addFlight(started)
-		t.sendBranches(started, branches)
+		if t.sendBranches(started, branches); started.mayStall && !started.defersReceipts {
+			spares := t.topology.planSpareRoutes(branches)
+			started.hasSpareRoutes = len(spares) > 0
+			t.sendBranches(started, spares)
+		}
 	}
 }
 
@@ -198,7 +202,7 @@ func (t *Tree) handleEnvelope(now time.Duration, message Incoming) *Arrival {
 }
 
 func (t *Tree) resolveReference(envelope *Envelope) *Arrival {
-	envelope.Message = t.forwarded.takeMessage(envelope.Root, envelope.Sequence, len(envelope.Routes), t.shape.getMaxChildCount())
+	envelope.Message = t.forwarded.takeMessage(envelope.Root, envelope.Sequence, len(envelope.Routes), 2*t.shape.getMaxChildCount())
 	if envelope.Message == nil {
 		return nil
 	}

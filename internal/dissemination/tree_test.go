@@ -298,7 +298,8 @@ func TestRestartedMembersGetNewKeys(t *testing.T) {
 func (s *simulation) captureEnvelope() ([]byte, Route) {
 	s.t.Helper()
 	s.hosts[root].tree.Broadcast(s.now, s.buildBlock(1))
-	data := slices.MaxFunc(s.hosts[root].tree.TakeTransfers(), func(a, b Transfer) int { return len(a.Data) - len(b.Data) }).Data
+	copies := s.hosts[root].tree.TakeTransfers()[:s.hosts[root].tree.shape.Fanout]
+	data := slices.MaxFunc(copies, func(a, b Transfer) int { return len(a.Data) - len(b.Data) }).Data
 	envelope, err := DecodeEnvelope(s.roster, data)
 	if err != nil {
 		s.t.Fatal(err)

@@ -32,7 +32,7 @@ type Chains interface {
 type Election interface {
 	// GetWitnessedRelay returns the relay, or local.NoMember while this member cannot judge it.
 	GetWitnessedRelay() int
-	// GetWitnessTimeouts returns the time that the delivery of entries may take, the usual cycle, and the sum of excesses that fails a relay.
+	// GetWitnessTimeouts returns the time that the delivery of entries may take, the usual cycle, and the greatest sum of excesses.
 	GetWitnessTimeouts(entries []evidence.Entry) (allowance, cycle, maxExcess time.Duration)
 	ReportOmittedSender()
 }

@@ -34,12 +34,13 @@ func startFailoverTrial(t *testing.T) (*forwarderTrial, *latencyRecorder) {
 
 // The liars forward with a fault, and all but one withhold their votes, so that each block needs every other member.
 func TestPausedRelayCostsOneChangeAndAShortStall(t *testing.T) {
+	dropOrDelay := func(s *simulation, _ int) time.Duration { return drawElement(s.random, never, 4*time.Millisecond) }
 	for name, test := range map[string]struct {
 		fault    forwarderFault
 		maxStall time.Duration
 	}{
 		"no liars": {nil, 50 * time.Millisecond},
-		"liars":    {func(s *simulation, _ int) time.Duration { return drawElement(s.random, never, 4*time.Millisecond) }, 100 * time.Millisecond},
+		"liars":    {dropOrDelay, 65 * time.Millisecond},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
