@@ -102,9 +102,10 @@ func (m *monitor) applyBackoff(base time.Duration) time.Duration {
 	return local.ComputeBackoff(base, m.member.BackoffCount, m.member.Roster.Limits.BlockLifetime)
 }
 
-// mayBeBeaten reports whether the relay has been busy, and another could be clearly faster.
+// mayBeBeaten reports whether the relay has been busy, and another could be clearly faster. In a large group a change stalls
+// delivery for seconds, so the gain must be greater.
 func (m *monitor) mayBeBeaten() bool {
-	return m.cycleCount >= 100 && m.cycleSum/m.cycleCount > m.getFloor()*tolerancePercent/100
+	return m.cycleCount >= 100 && m.cycleSum/m.cycleCount > m.getFloor()*tolerancePercent/100+m.member.Timing.SizeDelay
 }
 
 // getStallLimit returns the time by which one cycle may exceed the usual one. The complaints alone take n² messages,
