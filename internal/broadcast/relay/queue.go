@@ -52,9 +52,9 @@ type submissions struct {
 // queue holds the submissions of all senders, and gives each a fair part of every block.
 type queue struct {
 	member *local.Member
-	// senders, byteRates and repeatRates are indexed by sender.
-	senders                []submissions
-	byteRates, repeatRates []ratelimit.Bucket
+	// senders and the rates are indexed by sender. forwardRates replaces repeatRates for the entries from witnesses.
+	senders                              []submissions
+	byteRates, repeatRates, forwardRates []ratelimit.Bucket
 	// itemCount counts the entries and steps of senders, and bytes their payloads.
 	itemCount int
 	bytes     int64
@@ -69,13 +69,17 @@ func newQueue(member *local.Member) queue {
 	return queue{
 		member: member, senders: make([]submissions, memberCount),
 		byteRates: make([]ratelimit.Bucket, memberCount), repeatRates: make([]ratelimit.Bucket, memberCount),
+		forwardRates: make([]ratelimit.Bucket, memberCount),
 	}
 }
 
 // tryChargeRepeat reports whether sender may cause work that costs baseCost and size bytes.
 func (q *queue) tryChargeRepeat(sender int, baseCost time.Duration, size int64) bool {
-	cost := min(baseCost+time.Duration(size)*byteTime, repeatBurst/2)
-	return q.repeatRates[sender].TryCharge(q.member.Now.Counter, cost, repeatBurst)
+	return q.tryCharge(&q.repeatRates[sender], baseCost, size)
+}
+
+func (q *queue) tryCharge(rate *ratelimit.Bucket, baseCost time.Duration, size int64) bool {
+	return rate.TryCharge(q.member.Now.Counter, min(baseCost+time.Duration(size)*byteTime, repeatBurst/2), repeatBurst)
 }
 
 // isRepeating reports whether sender has used half of its burst of repetitions.
@@ -106,16 +110,16 @@ func (q *queue) addForwardedEntry(entry evidence.Entry) {
 	sender, size := entry.GetHeader().Sender, chain.GetPayloadSize(entry)
 	queued := &q.senders[sender]
 	isFull := len(queued.entries) >= 2*wire.MaxSubmitEntryCount || queued.bytes+size > 2*q.member.Roster.Limits.WindowBytes
-	if !isFull && !queued.hasEntry(entry) && q.admitsRepeat(entry) {
+	if !isFull && !queued.hasEntry(entry) && q.admitsRepeat(q.forwardRates, entry) {
 		q.insertEntry(entry)
 	}
 	queued.hasForwardedEntry = queued.hasForwardedEntry || queued.hasEntry(entry)
 }
 
-// admitsRepeat charges entry's sender if voters have rejected entry before.
-func (q *queue) admitsRepeat(entry evidence.Entry) bool {
+// admitsRepeat charges entry's sender in rates if voters have rejected entry before.
+func (q *queue) admitsRepeat(rates []ratelimit.Bucket, entry evidence.Entry) bool {
 	sender := entry.GetHeader().Sender
-	return !chain.IsObsolete(q.senders[sender].failedHead, entry) || q.tryChargeRepeat(sender, repeatTime, chain.GetPayloadSize(entry))
+	return !chain.IsObsolete(q.senders[sender].failedHead, entry) || q.tryCharge(&rates[sender], repeatTime, chain.GetPayloadSize(entry))
 }
 
 func (s *submissions) hasEntry(entry evidence.Entry) bool {

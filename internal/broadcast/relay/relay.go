@@ -48,6 +48,7 @@ type Relay struct {
 	queue, early queue
 	pacer        pacer
 	arrivals     arrivalPredictor
+	lateVotes    lateVotes
 	// idleUntil follows a draft in which all queued entries had to wait. Any event that can end their wait resets it.
 	idleUntil time.Duration
 	// tallies are the blocks that still gather votes, oldest first.
@@ -75,6 +76,7 @@ func New(member *local.Member, ports Ports) *Relay {
 		member: member, ports: ports, queue: newQueue(member), early: newQueue(member),
 		pacer:        pacer{member: member, byteLimit: initialBlockBytes, sideRelayUntil: make([]time.Duration, memberCount)},
 		ignoredUntil: make([]time.Duration, memberCount), arrivals: arrivalPredictor{member: member}, deadline: local.Never,
+		lateVotes: lateVotes{member: member, timeouts: make([]voteTimeout, memberCount)},
 	}
 }
 
@@ -115,7 +117,7 @@ func (r *Relay) HandleSubmit(sender int, submit *wire.Submit) {
 		}
 	}
 	for _, entry := range submit.Entries {
-		if target.admitsRepeat(entry) {
+		if target.admitsRepeat(target.repeatRates, entry) {
 			target.addEntry(entry)
 		}
 	}
@@ -181,6 +183,7 @@ func (r *Relay) ObserveBlock(block *wire.Block, isFromGroupRelay bool) {
 // HandleVote counts the first vote of a voter on a block.
 func (r *Relay) HandleVote(message *wire.Vote) {
 	r.arrivals.recordVote(message)
+	r.lateVotes.recordVote(message)
 	voted, voter := r.findTally(message.BlockDigest), message.Vote.Voter
 	if voted == nil || voted.hasVoted[voter] || r.member.Now.Counter < r.ignoredUntil[voter] {
 		return
@@ -353,6 +356,7 @@ func (r *Relay) runTallies() {
 			open.certifyAt = local.Never
 			open.closeAt = min(open.closeAt, now+2*open.getQuorumTime())
 		} else if open.certifyAt <= now {
+			r.lateVotes.recordCertificate(open)
 			r.unverified = append(r.unverified, open.buildCertificate())
 		}
 		switch {
@@ -369,8 +373,13 @@ func (r *Relay) runTallies() {
 				r.member.Send(local.AllPeers, &wire.Certificate{Certificate: lost})
 			}
 		}
-		closed = append(closed, open)
-		return true
+		failed := new(*open)
+		closed = append(closed, failed)
+		isAwaited := r.lateVotes.splitTally(open, failed)
+		if isAwaited {
+			r.deadline = min(r.deadline, open.closeAt, open.certifyAt)
+		}
+		return !isAwaited
 	})
 	// Their entries count as in flight until they have left tallies.
 	for _, failed := range closed {

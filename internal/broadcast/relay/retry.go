@@ -28,6 +28,7 @@ func (r *Relay) retryFailedItems(closed *tally) {
 			}
 			continue
 		}
+		r.lateVotes.recordFailure(closed, index)
 		if queued.needsRepetition = queued.needsRepetition || !isFresh; isFresh {
 			link := closed.block.Proposed[index]
 			queued.failedHead, entries[item.sender] = link.GetHead(), append(entries[item.sender], link.Subject)

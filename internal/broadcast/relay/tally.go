@@ -31,6 +31,8 @@ type tally struct {
 	sentCount, unverifiedCount int
 	// isOfEarlierTerm is true once this member has started another term, which must not wait for the block's votes.
 	isOfEarlierTerm bool
+	// isRemainder is true if the tally has only the items that wait for late votes. The others count as certified.
+	isRemainder bool
 }
 
 type tallyItem struct {
@@ -85,6 +87,12 @@ func (t *tally) isCertifiable(item tallyItem) bool {
 	return t.hasQuorum(item) && item.missingTimelyCount <= 0
 }
 
+// isAttainable reports whether item is certifiable, or the missing votes could make it so.
+func (t *tally) isAttainable(item tallyItem) bool {
+	missingCount := len(t.hasVoted) - len(t.votes)
+	return item.acceptCount+missingCount >= t.member.Roster.GetQuorumSize() && item.missingTimelyCount <= missingCount
+}
+
 // countDueVotes leaves a vote in futureVotes while its time is far ahead. In a certificate of exactly a quorum, that time
 // would be the release time. An honest voter with such a wide interval waits as long for each round.
 func (t *tally) countDueVotes() {
@@ -119,13 +127,12 @@ func (t *tally) addVote(vote evidence.Vote) {
 // countItems returns how many uncertified items have a quorum, and how many may still get one.
 // lateCount of the latter lack only timely votes.
 func (t *tally) countItems() (certifiableCount, undecidedCount, lateCount int) {
-	quorumSize, missingCount := t.member.Roster.GetQuorumSize(), len(t.hasVoted)-len(t.votes)
 	for _, item := range t.items {
 		switch {
 		case item.isCertified || item.isOptional:
 		case t.isCertifiable(item):
 			certifiableCount++
-		case item.acceptCount+missingCount >= quorumSize && item.missingTimelyCount <= missingCount:
+		case t.isAttainable(item):
 			if undecidedCount++; t.hasQuorum(item) {
 				lateCount++
 			}
