@@ -38,6 +38,9 @@ func (v *Voter) StartTerm() {
 	for sender := range v.limits {
 		v.limits[sender].claimedUntil, v.limits[sender].restampRate = 0, ratelimit.Bucket{}
 	}
+	for _, pending := range v.pending {
+		pending.isOfEarlierTerm = true
+	}
 }
 
 // isPrivileged reports whether proposer may propose fresh links of stream.
@@ -47,10 +50,16 @@ func (v *Voter) isPrivileged(proposer int, stream *stream) bool {
 	return proposer == stream.sender || !isClaimed && v.ports.IsGroupRelay(proposer)
 }
 
-// admitsProposer is isPrivileged for block's item at height. A sender that relays for itself thus excludes a relay that would outbid it.
-func (v *Voter) admitsProposer(block *wire.Block, stream *stream, height uint64) bool {
-	if member, proposer := v.state.member, block.Header.Relay; proposer == stream.sender && !v.ports.IsGroupRelay(proposer) {
-		v.limits[proposer].claimedHeight, v.limits[proposer].claimedUntil = height, member.Now.Counter+member.Roster.ComputeVotingTime()
+// admitsProposer is isPrivileged for pending's item at height. A sender that relays for itself thus excludes a relay that would
+// outbid it. That ends before the witnesses forget its self-proposal: when the block expires, or with the term of its arrival.
+func (v *Voter) admitsProposer(pending *pendingVote, stream *stream, height uint64) bool {
+	member, block := v.state.member, pending.block
+	if proposer := block.Header.Relay; proposer == stream.sender && !v.ports.IsGroupRelay(proposer) {
+		if pending.isOfEarlierTerm {
+			return false
+		}
+		remainingTime := time.Duration(block.Round.Add(member.Roster.ComputeVotingTime()) - member.Now.Time.Earliest)
+		v.limits[proposer].claimedHeight, v.limits[proposer].claimedUntil = height, member.Now.Counter+remainingTime
 	}
 	return v.isPrivileged(block.Header.Relay, stream)
 }

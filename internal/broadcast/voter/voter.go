@@ -47,6 +47,8 @@ type pendingVote struct {
 	// A bulletin that is published after the delivery of another thus has the later interval.
 	dueAt    evidence.Time
 	isSynced bool
+	// isOfEarlierTerm is true if a term has started since the arrival.
+	isOfEarlierTerm bool
 }
 
 // NewVoter returns a Voter without pending votes.
@@ -150,7 +152,7 @@ func (v *Voter) castVote(pending *pendingVote) {
 		}
 	}
 	for index, repetition := range block.Repetitions {
-		if !v.tryEchoAgain(block, repetition) {
+		if !v.tryEchoAgain(pending, repetition) {
 			v.rejectItem(pending, len(block.Proposed)+index)
 			rivals = v.appendRivals(rivals, block, repetition.Sender)
 		}
@@ -175,7 +177,7 @@ func (v *Voter) listChain(stream *stream, lockCount int, added ...*evidence.Link
 func (v *Voter) tryEchoProposed(pending *pendingVote, run []*evidence.Link) bool {
 	block, link := pending.block, run[len(run)-1]
 	stream := v.state.streams[link.Ready.Sender]
-	if !v.admitsProposer(block, stream, link.Ready.Height) || run[0].Ready.Height <= stream.delivered.Height {
+	if !v.admitsProposer(pending, stream, link.Ready.Height) || run[0].Ready.Height <= stream.delivered.Height {
 		return false
 	}
 	lockCount := stream.getIndex(run[0].Ready.Height)
@@ -195,10 +197,10 @@ func (v *Voter) tryEchoProposed(pending *pendingVote, run []*evidence.Link) bool
 
 // tryEchoAgain echoes a locked link in a round after its own. Only a privileged proposer may ask for that while the lock is young.
 // No pause applies to an older lock, or the replacements of its descendants would keep it from its delivery.
-func (v *Voter) tryEchoAgain(block *wire.Block, repetition wire.Repetition) bool {
-	member, stream := v.state.member, v.state.streams[repetition.Sender]
+func (v *Voter) tryEchoAgain(pending *pendingVote, repetition wire.Repetition) bool {
+	member, block, stream := v.state.member, pending.block, v.state.streams[repetition.Sender]
 	index := stream.findLock(repetition.Ready)
-	isPrivileged := v.admitsProposer(block, stream, stream.delivered.Height+uint64(max(index, 0))+1)
+	isPrivileged := v.admitsProposer(pending, stream, stream.delivered.Height+uint64(max(index, 0))+1)
 	if index < 0 {
 		return stream.isDeliveredHead(repetition.Ready)
 	}

@@ -103,10 +103,12 @@ func TestSenderThatCannotReachTheRelayIsServedThroughWitnesses(t *testing.T) {
 // The faulty members always complain, and never vote. Each attack tries to make the batch that the witnesses time fail at the relay.
 func TestFaultySenderHasNoHonestRelayBlamed(t *testing.T) {
 	type attack func(sender, relay, voter *host, head evidence.Head, batch *evidence.Batch)
+	proposeInRound := func(sender, receiver *host, head evidence.Head, batch *evidence.Batch, round evidence.Time) {
+		link, _ := sender.roster.BuildLink(head, batch, round)
+		sender.adversary.sendCrafted(sender, wire.NewBlock(sender.roster, sender.member, round, buildProposal(link)), receiver.member)
+	}
 	proposeItself := func(sender, receiver *host, head evidence.Head, batch *evidence.Batch) {
-		link, _ := sender.roster.BuildLink(head, batch, sender.computeTimelyRound())
-		block := wire.NewBlock(sender.roster, sender.member, link.Ready.Time, buildProposal(link))
-		sender.adversary.sendCrafted(sender, block, receiver.member)
+		proposeInRound(sender, receiver, head, batch, sender.computeTimelyRound())
 	}
 	for name, prepare := range map[string]attack{
 		"no submission": func(_, _, _ *host, _ evidence.Head, _ *evidence.Batch) {},
@@ -115,6 +117,38 @@ func TestFaultySenderHasNoHonestRelayBlamed(t *testing.T) {
 		},
 		"a self-proposal to the relay": func(sender, relay, _ *host, head evidence.Head, batch *evidence.Batch) {
 			proposeItself(sender, relay, head, batch)
+		},
+		"a self-proposal whose round is in the next term": func(sender, relay, voter *host, head evidence.Head, batch *evidence.Batch) {
+			const lead = 500 * time.Millisecond
+			proposeInRound(sender, voter, head, batch, sender.computeTimelyRound().Add(lead))
+			dropsMessage := sender.dropsMessage
+			sender.dropsMessage = func(from *host, _ int, message wire.Message) bool {
+				return from == relay && message.GetKind() == wire.KindBlock
+			}
+			voter.publish([]byte("halt"))
+			sender.runFor(lead + lead/10)
+			sender.dropsMessage = dropsMessage
+		},
+		"a late self-proposal that the voter does not report": func(sender, relay, voter *host, head evidence.Head, batch *evidence.Batch) {
+			round, votingTime := sender.computeTimelyRound(), sender.roster.ComputeVotingTime()
+			proposeInRound(sender, voter, head, batch, round)
+			sender.runFor(10 * time.Millisecond)
+			sender.adversary.sendCrafted(sender, &wire.Submit{Entries: []evidence.Entry{batch}}, relay.member)
+			sender.runFor(votingTime * 7 / 5)
+			proposeInRound(sender, voter, head, batch, round.Add(votingTime/2))
+			sender.runFor(votingTime * 13 / 20)
+		},
+		"an exhausted budget of repetitions": func(sender, relay, voter *host, head evidence.Head, batch *evidence.Batch) {
+			proposeItself(sender, voter, head, batch)
+			sender.runFor(10 * time.Millisecond)
+			sender.adversary.sendCrafted(sender, &wire.Submit{Entries: []evidence.Entry{batch}}, relay.member)
+			head.Incarnation--
+			obsolete := &wire.Submit{Entries: []evidence.Entry{sender.signOpening(head)}}
+			sender.scheduleRepeatedly(time.Millisecond, func() bool {
+				sender.adversary.sendCrafted(sender, obsolete, relay.member)
+				return true
+			})
+			sender.runFor(2 * referenceLifetime)
 		},
 		"opening entries that continue no chain": func(sender, relay, _ *host, head evidence.Head, _ *evidence.Batch) {
 			head.Digest[0]++
@@ -141,7 +175,7 @@ func TestFaultySenderHasNoHonestRelayBlamed(t *testing.T) {
 			}
 			head := sender.disk.heads[sender.member]
 			batch := sender.signBatch(head, s.getTrueTime(), []byte("halt"))
-			prepare(sender, relay, honest[1], head, batch)
+			prepare(sender, relay, honest[2], head, batch)
 			for _, witness := range honest[1:] {
 				s.adversary.sendCrafted(sender, &wire.Submit{Entries: []evidence.Entry{batch}}, witness.member)
 			}
