@@ -16,7 +16,7 @@ const kindSharedDelay, sharedDelaySize = 0xff, 10
 // stallPeriod is the time between two stalls of delayPeriodically. The delay of delayWithinLimits is that for a cycle of unitCycle.
 const stallPeriod, unitCycle = 400 * time.Millisecond, 100 * time.Millisecond
 
-// delayRange bounds a search. Members share their results if they have the same id.
+// delayRange bounds a search, which never resumes below initial, so idle members must tolerate that. Members share their results if they have the same id.
 type delayRange struct {
 	id               byte
 	initial, maximum time.Duration
@@ -24,7 +24,7 @@ type delayRange struct {
 
 var (
 	constantDelays = delayRange{id: 0, initial: time.Millisecond, maximum: 10 * time.Second}
-	stallDelays    = delayRange{id: 1, initial: 30 * time.Millisecond, maximum: stallPeriod / 2}
+	stallDelays    = delayRange{id: 1, initial: 15 * time.Millisecond, maximum: stallPeriod / 2}
 	marginalDelays = delayRange{id: 2, initial: unitCycle * 15 / 100, maximum: 100 * unitCycle}
 )
 
