@@ -49,6 +49,10 @@ var behaviors = map[string][]tactic{
 	"late-stall":       {obstructFailover, frameRelays, stallLate},
 	"marginal-relay":   {obstructFailover, frameRelays, delayWithinLimits},
 
+	"reject-victims":  {withholdBlocks, frameRelays, rejectVictims},
+	"serve-witnesses": {obstructFailover, serveThroughWitnesses},
+	"starve-victims":  {frameRelays, rejectVictims, serveThroughWitnesses, falsifyProbeReplies},
+
 	"drop-forwards":  {keepTree, dropEnvelopes},
 	"delay-forwards": {keepTree, delayEnvelopes},
 	"starve-leaves":  {keepTree, starveLeaves},
