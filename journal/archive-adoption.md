@@ -20,11 +20,28 @@
 | Four files at once, within the node's four threads | 47 s | 286 MiB |
 | Eight files, each verified on all cores, without the thread limit | 30 s | 1,406 MiB |
 | Twelve files, each verified on one core, and no records built by the verifier | 15, 23 and 38 s | 764 MiB |
+| Six files, whose index entries are written in runs of a log checkpoint's size | 14 s | 176 MiB |
 
 The first variant took 16 µs of processor time a bulletin: a fifth for signatures, a quarter for the bulletins' hashes and records, and a quarter for the index. Each file is decoded twice, by the verifier and for the index.
 The target of a million bulletins a second is not reached.
 
 **Wrong guess.** The cache of a file's segment offsets created the new subdirectory without a sync, and the reference then found it present. A power loss lost the references of adopted links. The crash test found it.
+
+## An archive with the only copy
+
+A recovery declares lost what every member lists as missing, and the lists ignored `archive_dir`. Each case has a test in `internal/node/archive_restore_test.go`.
+
+| Case | Result before | Now |
+| --- | --- | --- |
+| A closed epoch above `catch_up_limit` | The store waited for peers' links to start at, and the whole epoch was lost. | The first status of a recovery starts the adoption of everything. |
+| Skipped links | Only a live node adopted them. | The same. |
+| A slow member | `f+1` others sealed it, and it listed what it had not reached. | Its status says that it searches. A loss needs final lists, so it delays nothing if another member has the links. |
+| A failed or slow read, or an unanswered comparison | The file was refused for good. | A marked restore or a recovery repeats the read, and every node the comparison. |
+| Files above a lost one, or newer than `data_dir` | They did not fit, and were ignored. | Their links are committed like a peer's, across holes. Adopting them would need the order of the hole's links. |
+| The last file ends inside a run | No peer accepted that head, and the recovery never began. | It counts as damaged. Committing the file's further links was a wrong guess: they have no payload. |
+
+Only peers can prove the links of an epoch with too many retired keys, so an archive alone does not restore that.
+Leaving the epochs under adoption out of the list needs no new field, but true losses then stay undeclared, and their senders' ids refused.
 
 ## Why the rows and the index still stay in `data_dir`
 

@@ -22,4 +22,5 @@ four test nodes passed two holes, recovered and served every other bulletin in 1
 
 **A damaged head** of the open epoch has no later link to continue at, and the restore guard waited for it. If no member supplies it, its holder starts its engine from its last intact link, without that sender's locks.
 It does so only while it counts as having lost votes, so that is the state of an older backup, which the rejoin already allows for. Making the guard ignore such a head would have changed a voting rule.
-The links then lie beyond the closing, as those of a left-out member do.
+`model/closing` lowers such a head whatever the peers answer, beside a liar, an intact member and a left-out one. Doing so at an intact voter is a mutation, which certifies a sequence twice.
+The dropped locks were not delivered at that member, and their predecessor is unreadable. The links then lie beyond the closing, as those of a left-out member do.

@@ -2,7 +2,6 @@ package node
 
 import (
 	"fmt"
-	"path/filepath"
 	"slices"
 	"testing"
 	"time"
@@ -31,12 +30,15 @@ func (c *cluster) archiveLongChain(archiving ...*host) {
 	}
 }
 
+func parseSpan(path string) (span periodfile.Span, err error) {
+	_, err = fmt.Sscanf(path[len(path)-len("000000000000-000000000000.export"):], "%d-%d", &span.First, &span.End)
+	return span, err
+}
+
 // listOldFiles returns the archive files of h that have an ordinal from first to 29.
 func listOldFiles(h *host, first uint64) []string {
 	return slices.DeleteFunc(listExportFiles(h.disk, testArchiveDirectory), func(path string) bool {
-		var span periodfile.Span
-		name := filepath.Base(path)
-		_, err := fmt.Sscanf(name[len(name)-len("000000000000-000000000000.export"):], "%d-%d", &span.First, &span.End)
+		span, err := parseSpan(path)
 		return err != nil || !span.OverlapsSpan(periodfile.Span{First: first, End: 30})
 	})
 }

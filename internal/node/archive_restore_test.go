@@ -1,6 +1,8 @@
 package node
 
 import (
+	"errors"
+	"fmt"
 	"io/fs"
 	"slices"
 	"strings"
@@ -9,6 +11,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/hillcrest-clearing/quorate/evidence"
@@ -113,6 +116,52 @@ func TestRecoveryKeepsSkippedLinksThatAnArchiveHas(t *testing.T) {
 	c.requireLosses(c.hosts, 29)
 }
 
+func TestRestoredGroupKeepsTheFilesAboveADamagedOne(t *testing.T) {
+	t.Parallel()
+	for _, isClosed := range []bool{false, true} {
+		t.Run(fmt.Sprint("closed ", isClosed), func(t *testing.T) {
+			t.Parallel()
+			c := newCluster(t, 4)
+			links, _ := c.buildLongChain(30)
+			archiving := c.hosts[3]
+			c.archiveLinks(archiving, links)
+			path := listOldFiles(archiving, 12)[0]
+			emptied, err := archiving.disk.Create(path, vfs.WriteCategoryUnspecified)
+			c.requireNoError(errors.Join(err, emptied.Close()))
+			if isClosed {
+				c.closeFirstEpoch(links[29])
+			}
+			c.startRestoredNodes()
+			span, _ := parseSpan(path)
+			c.requireLosses(c.hosts, 29, evidence.SequenceRange{First: span.First, Last: span.End - 1})
+		})
+	}
+}
+
+func TestRestoredGroupKeepsTheFilesThatAreNewerThanEveryBackup(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 4)
+	links, _ := c.buildLongChain(30)
+	c.archiveLinks(c.hosts[3], links)
+	for _, host := range c.hosts {
+		c.storeLinks(host, links[:12])
+	}
+	c.startRestoredNodes()
+	c.requireLosses(c.hosts, 29)
+}
+
+// closeFirstEpoch gives the stopped nodes a roster of epoch 2, whose closing has last as the head of member 0.
+func (c *cluster) closeFirstEpoch(last evidence.Delivery) {
+	first := testroster.Epoch{Group: c.Group, File: c.NewRosterFile()}
+	heads := first.GetStartHeads()
+	heads[0] = last.GetHead()
+	adopted := first.Adopt(first.NewSuccessor(nil, nil), heads, evidence.Time(time.Now().Add(-time.Minute).UnixNano())).File
+	adopted.Addresses = c.hosts[0].settings.PeerAddresses
+	for _, host := range c.hosts {
+		host.settings.RosterFile, host.settings.Roster = adopted, adopted.Roster
+	}
+}
+
 // archiveLinksUpToARun gives h the files of all links but the last, which has the only certificate above sequence 19.
 func (c *cluster) archiveLinksUpToARun(h *host, links []evidence.Delivery) {
 	c.t.Helper()
@@ -138,14 +187,7 @@ func TestRestoredGroupPassesAnArchiveThatEndsInsideARunOfAClosedEpoch(t *testing
 	c := newCluster(t, 4)
 	links, _ := c.buildLongChain(30)
 	c.archiveLinksUpToARun(c.hosts[3], links)
-	first := testroster.Epoch{Group: c.Group, File: c.NewRosterFile()}
-	heads := first.GetStartHeads()
-	heads[0] = links[29].GetHead()
-	adopted := first.Adopt(first.NewSuccessor(nil, nil), heads, evidence.Time(time.Now().Add(-time.Minute).UnixNano())).File
-	adopted.Addresses = c.hosts[0].settings.PeerAddresses
-	for _, host := range c.hosts {
-		host.settings.RosterFile, host.settings.Roster = adopted, adopted.Roster
-	}
+	c.closeFirstEpoch(links[29])
 	c.startRestoredNodes()
 	c.requireLosses(c.hosts, 29, evidence.SequenceRange{First: 20, Last: 29})
 }

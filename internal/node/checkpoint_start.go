@@ -74,7 +74,10 @@ func (n *Node) recoverStore(ctx context.Context) (store.State, error) {
 			point.Heights = append(point.Heights, length.Height)
 		}
 		if anchors, err := n.fetchAnchors(ctx, &point); err == nil {
-			return point.StartStore(anchors)
+			if state, err = point.StartStore(anchors); err != nil {
+				return state, err
+			}
+			return n.adoptArchive(ctx, state)
 		} else if ctx.Err() != nil {
 			return state, err
 		}

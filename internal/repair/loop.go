@@ -88,6 +88,9 @@ type epoch struct {
 	failureCount int
 	// needsSurvey is true if no peer may have the first links of the damage.
 	needsSurvey bool
+	// claimants is the last argument of logClaimants, which has had it claimCount times in a row.
+	claimants  []string
+	claimCount int
 	// isExhausted is true while the peers supply none of the last links that the closed part lacks.
 	isExhausted atomic.Bool
 	// isAdopted is true if the last adoptRemainingFiles has found no file that fits.

@@ -29,7 +29,8 @@ type Adoption struct {
 	Now evidence.Time
 	// IsOnBranch reports whether links, which are verified, are on the group's chains. A discarded branch has certificates too.
 	IsOnBranch func(ctx context.Context, links []evidence.Delivery) bool
-	// WaitsForAccess makes an inaccessible file or directory an error. Otherwise it counts as absent.
+	// WaitsForAccess is true if the files may have the only copy of their links. An inaccessible one is then an error,
+	// and those that do not fit are imported.
 	WaitsForAccess bool
 	// AddProcessors, if not nil, is called before files are verified, and its result afterwards.
 	AddProcessors func() (restore func())
@@ -69,14 +70,26 @@ func (s *Store) AdoptOlderFiles(ctx context.Context, adoption Adoption) (hasAdva
 }
 
 // AdoptFiles adds the links of the next few files of earlier stores, or writes a file for the links that precede the next one.
-// Call it until it neither advances nor fails, while no engine uses the store. It does nothing once the store has a link that no
-// period file has. It trusts nothing in a file that an auditor would not verify, and ignores a file that fails.
+// Call it until it neither advances nor fails, while no engine uses the store.
+// It trusts nothing in a file that an auditor would not verify, and ignores a file that fails.
 func (s *Store) AdoptFiles(ctx context.Context, adoption Adoption) (hasAdvanced bool, err error) {
 	writer, err := s.getWriter()
 	if err != nil || writer.archive.periodFiles == nil {
 		return false, nil //nolint:nilerr // Stats.WriteError reports it.
 	}
-	d, current := &adopter{Adoption: adoption, store: s, writer: writer, files: writer.archive.periodFiles}, writer.archive.getProgress()
+	d := &adopter{Adoption: adoption, store: s, writer: writer, files: writer.archive.periodFiles}
+	if hasAdvanced, err = d.adoptNextFiles(ctx); hasAdvanced || err != nil || !d.WaitsForAccess {
+		return hasAdvanced, err
+	}
+	if hasAdvanced, err = d.importFiles(ctx); !hasAdvanced && err == nil {
+		s.reportUncertifiedHeads()
+	}
+	return hasAdvanced, err
+}
+
+// adoptNextFiles does nothing once the store has a link that no period file has.
+func (d *adopter) adoptNextFiles(ctx context.Context) (hasAdvanced bool, err error) {
+	s, current := d.store, d.writer.archive.getProgress()
 	if current.copiedCount != current.linkCount || current.base.linkCount > 0 || s.retention.hasRefusedOwnFile.Load() {
 		return false, nil
 	}
@@ -92,9 +105,6 @@ func (s *Store) AdoptFiles(ctx context.Context, adoption Adoption) (hasAdvanced 
 	case len(candidates) > 0 && d.Ends != nil && d.Fetch != nil:
 		err = d.fillGap(ctx, &current, candidates[0])
 	default:
-		if d.WaitsForAccess {
-			s.reportUncertifiedHeads()
-		}
 		return false, nil
 	}
 	return err == nil, err
@@ -192,7 +202,7 @@ func (d *adopter) adoptFile(ctx context.Context, file *adoptedFile) (isAdopted b
 		if ctx.Err() != nil {
 			return false, ctx.Err()
 		}
-		return false, d.refuseFile(file.File, errors.New("its links are not known to be on the group's branch"))
+		return false, d.refuseFile(file.File, errNotOnBranch)
 	}
 	if err := errors.Join(d.files.Create(), d.files.AddReference(file.File)); err != nil {
 		return false, fmt.Errorf("adopt %s: %w", d.files.DescribeFile(file.File), err)
@@ -214,14 +224,19 @@ func (d *adopter) checkChains(file *adoptedFile) error {
 		last, name := file.lastLinks[sender], d.store.roster.Members[sender].Name
 		if !first.Extends(d.writer.heads[sender]) {
 			return fmt.Errorf("its link at height %d of %s does not extend this node's chain", first.Ready.Height, name)
-		} else if d.Ends == nil {
-			continue
-		}
-		end := d.Ends[sender]
-		isOther := last.Ready.Height == end.Height && end.Digest != evidence.Digest{} && last.Ready.Digest != end.Digest
-		if isOther || last.Ready.Height > end.Height {
-			return fmt.Errorf("its link at height %d of %s does not lead to the end at height %d", last.Ready.Height, name, end.Height)
+		} else if d.exceedsEnd(last) {
+			endHeight := d.Ends[sender].Height
+			return fmt.Errorf("its link at height %d of %s does not lead to the end at height %d", last.Ready.Height, name, endHeight)
 		}
 	}
 	return nil
+}
+
+// exceedsEnd reports whether link is above its sender's element of Ends, or another link at that height.
+func (d *adopter) exceedsEnd(link evidence.Delivery) bool {
+	if d.Ends == nil {
+		return false
+	}
+	ready, end := link.Ready, d.Ends[link.Ready.Sender]
+	return ready.Height > end.Height || ready.Height == end.Height && end.Digest != evidence.Digest{} && ready.Digest != end.Digest
 }

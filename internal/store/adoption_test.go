@@ -171,11 +171,33 @@ func TestAdoptionFetchesOnlyTheLinksOfBadFiles(t *testing.T) {
 	}
 }
 
+func TestStoreImportsTheFilesAboveAMissingOne(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(8) {
+		f := newAdoptionFixture(t, seed)
+		requireNoError(t, f.fs.Remove(f.paths[seed%3]))
+		store, adoption := openRetainingStore(t, f.fs, testRetention), f.newAdoption()
+		adoption.WaitsForAccess = true
+		for hasAdvanced := true; hasAdvanced; {
+			var err error
+			hasAdvanced, err = store.AdoptFiles(t.Context(), adoption)
+			requireNoError(t, err)
+		}
+		if count := store.archive.getLinkCount(); count != uint64(len(f.model.deliveries)) {
+			t.Fatalf("seed %d: the store has %d rows, expected %d", seed, count, len(f.model.deliveries))
+		}
+		waitUntil(t, "the repair of the holes", func() bool {
+			return store.Repair(f.model.deliveries) == nil && store.ArchivePeriods(t.Context(), f.now, failFetch) == nil && store.HasAllLinks()
+		})
+		f.requireHistory(f.fs, store)
+	}
+}
+
 func TestStoreRefusesFilesOfADiscardedBranch(t *testing.T) {
 	t.Parallel()
 	f := newAdoptionFixture(t, 1)
 	store, adoption := openRetainingStore(t, f.fs, testRetention), f.newAdoption()
-	adoption.IsOnBranch = func(context.Context, []evidence.Delivery) bool { return false }
+	adoption.IsOnBranch, adoption.WaitsForAccess = func(context.Context, []evidence.Delivery) bool { return false }, true
 	for hasAdvanced := true; hasAdvanced; {
 		hasAdvanced, _ = store.AdoptFiles(t.Context(), adoption)
 	}
@@ -206,9 +228,11 @@ func TestStoreRefusesAFileWithAForgedVote(t *testing.T) {
 	requireNoError(t, fs.MkdirAll(directory, 0o700))
 	writeSystemFile(t, fs, directory+"/forged_000000000000-000000000002.export", file.String())
 	store := openRetainingStore(t, fs, testRetention)
-	hasTried, err := store.AdoptFiles(t.Context(), Adoption{IsOnBranch: func(context.Context, []evidence.Delivery) bool { return true }})
-	if !hasTried || err != nil || !store.IsEmpty() {
-		t.Errorf("the result is %t with the error %v and the heads %+v, expected a refusal", hasTried, err, store.GetHeads())
+	adoption := Adoption{IsOnBranch: func(context.Context, []evidence.Delivery) bool { return true }, WaitsForAccess: true}
+	for range 2 { // The second call tries to import the file.
+		if hasTried, err := store.AdoptFiles(t.Context(), adoption); !hasTried || err != nil || !store.IsEmpty() {
+			t.Errorf("the result is %t with the error %v and the heads %+v, expected a refusal", hasTried, err, store.GetHeads())
+		}
 	}
 }
 

@@ -70,7 +70,9 @@ type retentionState struct {
 	// discardedDigests is the set of the ready digests of archived links that a rebuild has found to be of another branch.
 	discardedDigests sync.Map
 	// refusedFiles is the set of each periodfile.File that AdoptFiles has refused.
-	refusedFiles      sync.Map
+	refusedFiles sync.Map
+	// importedFiles has each periodfile.File that importFiles has read.
+	importedFiles     sync.Map
 	hasRefusedOwnFile atomic.Bool
 	// fs is the file system of Directory.
 	fs *disk.TimeoutFS
