@@ -33,6 +33,19 @@ needs a collected rejoin and first term, and then connections on demand.**
 | A busy relay paused from half of `max_round_age`, which its rounds regularly passed: 40% of the time | It pauses from 70%. |
 | 6% of the opening entries reached the first relay before its term, and were repeated 25 s later | It keeps them. |
 | Each member claimed its locks at 62 peers every 1.25 s | On a busy host only after the finishing timeout. |
+| A busy member's new rank at each tick undid the wait for its handshakes. The first round omitted 249 members, four more followed, and early rejoin queries went unanswered | The wait has its own deadline, and a busy host repeats a query after 2 s. Ready after 53 s, against 60 in the run before. |
+| When all members lost their currency, each surveyed all peers, which starved the rounds for over 10 s | A busy host takes the bounds from its poll's certificates: 0 requests against 68,352 at 101 simulated members. |
+
+## Results
+
+| Until, s, at the median node | `2e18a30f`, no IFMA | `ebe6dced`, no IFMA | `ebe6dced`, IFMA |
+| --- | --- | --- | --- |
+| Connected to a quorum | 60 or more | 24 | 24 |
+| Trusted time | | 38 | 33 |
+| Voting | | 44 | 38 |
+| All nodes ready | | 73 | 53 |
+
+With IFMA, `thousand-steady.toml` passed, with 100 MiB at the median node. Without, `thousand-lying-sources.toml` had lapses of time throughout, and had not ended after 175 s.
 
 ## Options that failed or were not built
 
@@ -54,3 +67,5 @@ Wrong guesses:
 - **Memory.** 22 MiB of each node's resident set are the binary's shared pages. The live heap is about 33 MB: 8 for connections, 4 for key tables, 3 for a minute of rounds.
   `crypto/tls` keeps the buffer of each connection's largest record, which had grown to 8.5 MB after two minutes and can reach about 30.
 - **Time rounds** take about a quarter of the machine, and last 1.3 to 4 s. Their width of 0.1 to 1.5 s is added to each block.
+- **Lapses.** A round takes 4 to 6 s while the machine is saturated, and two in a row outlast `max_round_age`. That happens during the first term's requests, and when all nodes
+  answer searches. With `f` lying sources a round also needs the slowest honest node, and the wait for it can make the readings too wide.
