@@ -21,6 +21,8 @@ type Start struct {
 	Peer int
 	// IsLarge is true if f+1 peers state that they have Threshold.HistoryBytes.
 	IsLarge bool
+	// HasTimedOut is true if too few peers have answered to show that no honest one has an offer.
+	HasTimedOut bool
 }
 
 // surveySampleSize is the number of peers that a survey asks until one has an offer. At a group's first start none has.
@@ -72,18 +74,21 @@ func (s *survey) recordAnswer(now time.Duration, peer int, isLarge bool) {
 	}
 }
 
-// isComplete is true with the answers of a quorum, or of two thirds of the sample. A member that reaches fewer peers
-// must still catch up from them, so it also has a timeout.
-func (s *survey) isComplete(now time.Duration) bool {
-	requiredCount := s.roster.GetQuorumSize() - 1
+// hasEnoughAnswers is true with the answers of a quorum, or of two thirds of the sample.
+func (s *survey) hasEnoughAnswers() bool {
 	if s.sample != nil {
-		requiredCount = 2 * surveySampleSize / 3
+		return s.answerCount >= 2*surveySampleSize/3
 	}
-	return s.answerCount >= requiredCount || s.answerCount > 0 && now >= s.firstAnswerAt+s.roster.Limits.BlockLifetime
+	return s.answerCount >= s.roster.GetQuorumSize()-1
+}
+
+// isComplete includes a timeout, since a member that reaches too few peers must still catch up from them.
+func (s *survey) isComplete(now time.Duration) bool {
+	return s.hasEnoughAnswers() || s.answerCount > 0 && now >= s.firstAnswerAt+s.roster.Limits.BlockLifetime
 }
 
 func (s *survey) getResult() Start {
-	result := Start{IsLarge: s.largeCount > s.roster.GetFaultBound()}
+	result := Start{IsLarge: s.largeCount > s.roster.GetFaultBound(), HasTimedOut: !s.hasEnoughAnswers()}
 	if result.IsLarge || s.best != nil && s.best.CountBulletins() >= s.threshold.BulletinCount {
 		result.Checkpoint, result.Peer = s.best, s.bestPeer
 	}

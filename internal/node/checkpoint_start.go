@@ -66,6 +66,10 @@ func (n *Node) recoverStore(ctx context.Context) (store.State, error) {
 		offer := n.checkpoints.surveyPeers(ctx, threshold, ignoredPeers)
 		if ctx.Err() != nil {
 			return state, ctx.Err()
+		} else if offer.Checkpoint == nil && offer.HasTimedOut && slices.ContainsFunc(ignoredPeers, n.network.IsReachable) {
+			// The fetch may have failed only because too few peers were there to prove its links.
+			ignoredPeers = nil
+			continue
 		} else if offer.Checkpoint == nil {
 			return n.adoptArchive(ctx, state)
 		}

@@ -214,6 +214,21 @@ func TestStartFromACheckpointTakesNoBranchThatOneOfTwoPeersContradicts(t *testin
 	c.requireNoError(c.checkKeptRecord(emptied, 29))
 }
 
+// As above, but member 2 starts only after the timeout of the survey that follows the failed fetch.
+func TestStartFromACheckpointOutlastsASurveyWithTooFewAnswers(t *testing.T) {
+	t.Parallel()
+	c := newForkedCheckpointCluster(t)
+	emptied := c.hosts[0]
+	c.hosts[1].dropsBackfillSupplies.Store(true)
+	c.startNode(c.hosts[1])
+	c.startNode(emptied)
+	c.waitUntil("a refused link", emptied.backfiller.hasRemovedLinks.Load)
+	time.Sleep(4 * c.Roster.Limits.BlockLifetime)
+	c.startNode(c.hosts[2])
+	c.waitUntil("the skipped height 30", func() bool { return emptied.store.GetSkippedHeight(0) == 30 })
+	c.requireNoError(c.checkKeptRecord(emptied, 29))
+}
+
 // Member 0 has an empty disk. The discarded branch ends below the closing's head, so no digest of the closing refutes it.
 func TestClosedEpochTakesNoDiscardedBranchFromOnePeer(t *testing.T) {
 	t.Parallel()
