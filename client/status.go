@@ -28,6 +28,8 @@ type Status struct {
 	Relay string `json:"relay"`
 	// DuplicateKey is true if another process recently used this member's key.
 	DuplicateKey bool `json:"duplicate_key"`
+	// ProcessorDelaySeconds is the median of the node's recent peak waits for a processor.
+	ProcessorDelaySeconds float64 `json:"processor_delay_seconds,omitzero"`
 	// Problems are in descending order of severity.
 	Problems []Diagnosis `json:"problems"`
 	// Upstreams is empty unless the node is a follower, which knows nothing of the fault margin, the peers and the time.
@@ -92,6 +94,12 @@ type PeerStatus struct {
 	State string `json:"state"`
 	// DuplicateKey is true while two processes are connected with the member's key.
 	DuplicateKey bool `json:"duplicate_key"`
+	// Slow is true if the member's host or its link is slow. It still counts for the fault margin.
+	Slow bool `json:"slow,omitzero"`
+	// RoundTripSeconds is the median of the recent pings, and HostDelaySeconds the member's own report of
+	// its processor delay or sync time, whichever is longer. Both are 0 if unknown.
+	RoundTripSeconds float64 `json:"round_trip_seconds,omitzero"`
+	HostDelaySeconds float64 `json:"host_delay_seconds,omitzero"`
 	// LastError is the most recent failure of the connection, if it is not reachable.
 	LastError string `json:"last_error,omitempty"`
 }
@@ -160,6 +168,8 @@ type StorageStatus struct {
 	GrowthBytesPerSecond float64 `json:"growth_bytes_per_second"`
 	// SecondsUntilFull is FreeBytes / GrowthBytesPerSecond, or nil if the archive is not growing.
 	SecondsUntilFull *float64 `json:"seconds_until_full,omitzero"`
+	// SyncSeconds is the median duration of the recent synced writes.
+	SyncSeconds float64 `json:"sync_seconds,omitzero"`
 	// DamagedSenderCount is the number of senders with damaged records that await repair from peers.
 	DamagedSenderCount int `json:"damaged_sender_count"`
 	// UnfetchedCount is the part of BulletinCount that a start from a checkpoint has skipped, and that the node has not fetched.

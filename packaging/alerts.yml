@@ -160,13 +160,29 @@ groups:
           summary: "The host counter of {{ $labels.instance }} ran outside max_drift_ppm."
           action: Check for a frozen or migrated VM, and check the kernel's clocksource.
 
+      - alert: QuorateSlowHost
+        expr: quorate_problem{code=~"host_starved|disk_slow"} == 1
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} delays its votes: {{ $labels.code }}."
+          action: Check this host's load, steal time and disk latency.
+
+      - alert: QuoratePeerSlow
+        expr: quorate_peer_slow == 1
+        for: 15m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.member }} responds slowly to {{ $labels.instance }}."
+          action: Read the peer's delays in `quorate status`, and contact its operator.
+
       - alert: QuorateSlowPublish
         expr: histogram_quantile(0.99, rate(quorate_publish_duration_seconds_bucket[5m])) > 0.25
         for: 10m
         labels: { severity: warning }
         annotations:
           summary: "The p99 publish latency of {{ $labels.instance }} is {{ $value | humanizeDuration }}."
-          action: Check this host's disk latency and its network.
+          action: Run `quorate status`, which names a starved host, a slow disk and slow peers.
 
       - alert: QuorateOverloaded
         expr: rate(quorate_http_errors_total{code="overloaded"}[5m]) > 0

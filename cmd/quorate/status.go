@@ -82,6 +82,7 @@ func printSummary(output io.Writer, status *client.Status) {
 		fmt.Fprintf(output, "Group\t%s, quorum %d, relay %s, epoch %d\n",
 			terminal.FormatCount(status.MemberCount, "member"), status.QuorumSize, status.Relay, status.Epoch)
 		fmt.Fprintf(output, "Fault margin\t%d of %d: %s\n", status.FaultMargin, status.FaultBound, margin)
+		fmt.Fprintf(output, "Delays\tprocessor %s, sync %s\n", toDuration(status.ProcessorDelaySeconds), toDuration(storage.SyncSeconds))
 		if len(status.FailedMembers) > 0 {
 			fmt.Fprintf(output, "Not counted\t%s\n", terminal.Escape(strings.Join(status.FailedMembers, ", ")))
 		}
@@ -150,17 +151,21 @@ func formatConnection(peer *client.PeerStatus) string {
 		return fmt.Sprintf("UNREACHABLE at %s: %s", peer.Address, peer.LastError)
 	case peer.State != "serving":
 		return "connected, but " + peer.State
+	case peer.Slow:
+		return fmt.Sprintf("connected, but slow: round trip %s, host delay %s",
+			toDuration(peer.RoundTripSeconds), toDuration(peer.HostDelaySeconds))
 	default:
 		return "connected"
 	}
 }
 
+func toDuration(seconds float64) time.Duration {
+	return time.Duration(seconds * float64(time.Second)).Round(time.Microsecond)
+}
+
 func formatOffset(offset *client.Offset) string {
 	if offset == nil {
 		return "-"
-	}
-	toDuration := func(seconds float64) time.Duration {
-		return time.Duration(seconds * float64(time.Second)).Round(time.Microsecond)
 	}
 	return fmt.Sprintf("%s ±%s", toDuration(offset.Seconds), toDuration(offset.UncertaintySeconds))
 }

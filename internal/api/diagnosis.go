@@ -72,6 +72,7 @@ func diagnoseProblems(status *client.Status, state *snapshot, self int) []client
 		d.diagnosePeerStates()
 		d.diagnoseSources()
 		d.diagnoseMargin()
+		d.diagnoseSlowness()
 	}
 	return d.sortProblems()
 }

@@ -132,6 +132,7 @@ func (c statusCollector) collectMemberMetrics(sink metricSink, state *snapshot, 
 	sink.addGauge("has_time", "1 if the node has trusted time.", toFloat(status.Health.HasTime))
 	sink.addGauge("fault_margin", "Further failures that the group survives.", float64(status.FaultMargin))
 	sink.addGauge("duplicate_key", "1 if a second process uses this member's key.", toFloat(status.DuplicateKey))
+	sink.addGauge("processor_delay_seconds", "Median of the recent peak waits for a processor.", status.ProcessorDelaySeconds)
 	sink.addCounter("time_rounds_total", "Time rounds delivered.", state.time.DeliveredRounds)
 	sink.addCounter("time_drift_faults_total", "Rounds that contradicted this host's counter.", state.time.CounterFaults)
 	c.collectMemberFaults(sink, state, status)
@@ -153,6 +154,10 @@ func (c statusCollector) collectMemberMetrics(sink metricSink, state *snapshot, 
 
 // collectMemberFaults emits the series that alerts use. hasOnlyTotals omits only those with a healthy value.
 func (c statusCollector) collectMemberFaults(sink metricSink, state *snapshot, status *client.Status) {
+	slowPeers := map[string]bool{}
+	for _, peer := range status.Peers {
+		slowPeers[peer.Member] = peer.Slow
+	}
 	for index, source := range status.TimeSources {
 		addCondition := func(name, help string, value, healthyValue bool) {
 			if !c.hasOnlyTotals || value != healthyValue {
@@ -169,6 +174,7 @@ func (c statusCollector) collectMemberFaults(sink metricSink, state *snapshot, s
 			state.time.Sources[index].Verdict == clock.VerdictHoldover, false)
 		if source.Member != status.Member {
 			addCondition("peer_reachable", "1 if the connection carries traffic in both directions.", peer.Reachable, true)
+			addCondition("peer_slow", "1 if the member's host or its link is slow.", slowPeers[source.Member], false)
 			addCondition("peer_duplicate_key", "1 if two processes use the member's key.", peer.DuplicateKey, false)
 			addCondition("peer_not_voting", "1 if the member is reachable, and reports that it does not vote.",
 				peer.Reachable && !peer.ServiceState.IsVoting(), false)

@@ -138,6 +138,7 @@ func (s *Server) buildStatus(state *snapshot) *client.Status {
 		})
 		status.TimeSources = append(status.TimeSources, describeSource(member.Name, state.time.Sources[index]))
 	}
+	describeDelays(status, &state.broadcast.Latency, self)
 	status.Misbehavior = listMisbehavior(s.history.GetLastPart().File, roster, state.broadcast.Senders)
 	status.Problems = diagnoseProblems(status, state, self)
 	return status

@@ -18,6 +18,8 @@ type Config struct {
 	GetTimeFloor func() evidence.Time
 	// GetByteTime returns the measured time in which this node's links carry one byte, or 0 unless they are slow. It may be nil.
 	GetByteTime func() time.Duration
+	// PongObserver may be nil.
+	PongObserver PongObserver
 	// ObserveRound is called for each round that is adopted before it expires, with the counter value of its nonce. It may be nil.
 	ObserveRound func(round *evidence.Round, nonceAt time.Duration)
 	// PollInterval is the period of HandleSample while the source works.

@@ -97,6 +97,8 @@ type PongMessage struct {
 	// Counter was read before the pong left, and Counter-HoldTime after Ping arrived.
 	Counter, HoldTime time.Duration
 	Drift             Drift
+	// HostDelay is from the sender's PongObserver, or 0.
+	HostDelay time.Duration
 }
 
 // EncodeMessage returns the bytes that ParseMessage parses.
@@ -151,7 +153,7 @@ func (m *PongMessage) appendEncoding(buffer []byte) []byte {
 	buffer = appendCounterValue(append(buffer, kindPong), m.Ping.CounterID, m.Ping.Counter)
 	buffer = appendCounterValue(buffer, m.NextPing.CounterID, m.NextPing.Counter)
 	buffer = evidence.AppendCounter(appendCounterValue(buffer, m.CounterID, m.Counter), m.HoldTime)
-	return codec.AppendUint32(buffer, uint32(m.Drift))
+	return evidence.AppendCounter(codec.AppendUint32(buffer, uint32(m.Drift)), m.HostDelay)
 }
 
 func appendCounterValue(buffer []byte, counterID uint64, counter time.Duration) []byte {
@@ -202,7 +204,7 @@ func readMessage(roster *evidence.Roster, reader *codec.Reader, kind uint8) Mess
 	case kindPong:
 		return &PongMessage{
 			Ping: readPing(reader), NextPing: readPing(reader), CounterID: reader.ReadUint64(), Counter: evidence.ReadCounter(reader),
-			HoldTime: evidence.ReadCounter(reader), Drift: readDrift(reader),
+			HoldTime: evidence.ReadCounter(reader), Drift: readDrift(reader), HostDelay: evidence.ReadCounter(reader),
 		}
 	default:
 		reader.Failf("kind is unknown, expected %d to %d", kindOpen, kindPong)

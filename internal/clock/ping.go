@@ -17,6 +17,12 @@ const (
 	maxAnchorJitter = time.Millisecond
 )
 
+// PongObserver exchanges delays with the peers for the operator's diagnosis. They do not affect the time.
+type PongObserver interface {
+	GetHostDelay() time.Duration
+	RecordPong(peer int, roundTrip, hostDelay time.Duration)
+}
+
 // peerClock maps one peer's source to this node's counter. Whatever a faulty
 // peer puts in its pongs and anchors affects only its own estimate.
 type peerClock struct {
@@ -82,10 +88,14 @@ func (n *Node) sendPing(peer int, now time.Duration) {
 func (n *Node) sendPong(peer int, now time.Duration) {
 	clock := &n.members[peer].clock
 	clock.pingedAt = now
-	n.sendMessage(peer, &PongMessage{
+	pong := &PongMessage{
 		Ping: *clock.ping, NextPing: PingMessage{CounterID: n.counterID, Counter: now},
 		CounterID: n.counterID, Counter: now, HoldTime: now - clock.pingAt, Drift: n.config.Drift,
-	})
+	}
+	if observer := n.config.PongObserver; observer != nil {
+		pong.HostDelay = observer.GetHostDelay()
+	}
+	n.sendMessage(peer, pong)
 }
 
 func (n *Node) handlePing(peer int, ping *PingMessage, now time.Duration) {
@@ -105,6 +115,9 @@ func (n *Node) handlePong(peer int, pong *PongMessage, now time.Duration) {
 	}
 	// The drift during the hold time can exceed a short round trip. The peer chooses both values, and a slower pong is of no use.
 	roundTrip := min(max(now-pong.Ping.Counter-pong.HoldTime, time.Microsecond), n.timing.pongLifetime)
+	if observer := n.config.PongObserver; observer != nil {
+		observer.RecordPong(peer, roundTrip, max(pong.HostDelay, 0))
+	}
 	if clock.pong == nil {
 		clock.roundTrip = roundTrip
 	}

@@ -111,11 +111,12 @@ func (n *Node) runCommits(ctx context.Context, audit *voteAudit) (err error) {
 // commitWrite stores everything that the engine has accumulated, with one sync.
 func (n *Node) commitWrite(audit *voteAudit) error {
 	var write broadcast.Write
+	var queuedAt, syncedAt time.Duration
 	hasWrite, isRejoined, needsSnapshot := false, false, n.store.NeedsSnapshot()
 	n.driver.applyInput(func(engine *broadcast.Engine, now broadcast.Now) {
 		hasWrite, isRejoined = engine.HasWrite(), engine.IsRejoined()
 		if hasWrite {
-			write = engine.TakeWrite(now, needsSnapshot)
+			write, queuedAt = engine.TakeWrite(now, needsSnapshot), n.driver.writeQueuedAt
 		}
 	})
 	if !hasWrite {
@@ -135,6 +136,7 @@ func (n *Node) commitWrite(audit *voteAudit) error {
 				propose(engine, now)
 			}
 			engine.ConfirmSync(now)
+			syncedAt = now.Counter
 		})
 	}
 	err := n.writeWatch.timeWrite(n.counter, func() error {
@@ -150,6 +152,9 @@ func (n *Node) commitWrite(audit *voteAudit) error {
 	n.publisher.SettleDeliveries(write.Deliveries)
 	n.checkpoints.pastHeads.AddDeliveries(n.counter.Read(), write.Deliveries)
 	if !write.IsSnapshot {
+		if len(write.Links)+len(write.Certified) > 0 {
+			n.latency.VoteDelays.Observe((syncedAt - queuedAt).Seconds())
+		}
 		for _, equivocation := range write.Equivocations {
 			member := n.roster.Members[equivocation.First.GetHeader().Sender]
 			n.logger.Warn("member signed conflicting entries", "member", member.Name)

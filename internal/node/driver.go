@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"sync"
 	"sync/atomic"
@@ -66,6 +67,8 @@ type driver struct {
 	timer                      *wait.PreciseTimer
 	// deadline is the counter value at which timer fires.
 	deadline time.Duration
+	// writeQueuedAt is the counter value at which the engine got the first part of its next write, or 0.
+	writeQueuedAt time.Duration
 	// outbox keeps messages in the engine's order. isSending is true while a goroutine empties it.
 	outbox    []broadcast.Outgoing
 	isSending bool
@@ -143,7 +146,10 @@ func (d *driver) inspectEngine(read func(engine *broadcast.Engine)) {
 func (d *driver) publishState(now broadcast.Now) {
 	engine, window, previous := d.engine, d.engine.GetWindow(), d.state.Load()
 	if engine.HasWrite() {
+		d.writeQueuedAt = cmp.Or(d.writeQueuedAt, now.Counter)
 		wait.SendSignal(d.writeSignal)
+	} else {
+		d.writeQueuedAt = 0
 	}
 	if engine.NeedsRecovery() {
 		wait.SendSignal(d.node.closer.workSignal)

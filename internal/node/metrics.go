@@ -56,6 +56,7 @@ func (n *Node) GetCollector() prometheus.Collector {
 		for _, metric := range counterMetrics {
 			sendCounter(metric.description, metric.getValue(counters))
 		}
+		n.latency.Collect(metrics)
 		sendCounter(resentBlocksDescription, n.tree.getRepairCount())
 		sendCounter(droppedCountDescription, n.publisher.GetStats().DroppedCount)
 		queuedBytes := float64(n.publisher.GetStats().QueuedBytes)

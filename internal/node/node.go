@@ -14,12 +14,14 @@ import (
 
 	"github.com/hillcrest-clearing/quorate/evidence"
 	"github.com/hillcrest-clearing/quorate/internal/addressbook"
+	"github.com/hillcrest-clearing/quorate/internal/broadcast/local"
 	"github.com/hillcrest-clearing/quorate/internal/checkpoint"
 	"github.com/hillcrest-clearing/quorate/internal/checkpointstore"
 	"github.com/hillcrest-clearing/quorate/internal/config"
 	"github.com/hillcrest-clearing/quorate/internal/counter"
 	"github.com/hillcrest-clearing/quorate/internal/disk"
 	"github.com/hillcrest-clearing/quorate/internal/history"
+	"github.com/hillcrest-clearing/quorate/internal/latency"
 	"github.com/hillcrest-clearing/quorate/internal/pinlog"
 	"github.com/hillcrest-clearing/quorate/internal/publish"
 	"github.com/hillcrest-clearing/quorate/internal/repair"
@@ -89,6 +91,7 @@ type Node struct {
 	// isClosed is true once the node is about to be replaced.
 	isClosed *atomic.Bool
 
+	latency      *latency.Monitor
 	writeWatch   *writeWatch
 	historyWatch *historyWatch
 	sourceProbe  *sourceProbe
@@ -110,6 +113,8 @@ func openNode(service *Service, settings *config.Node) (_ *Node, err error) {
 		writeWatch: new(writeWatch), historyWatch: new(historyWatch), sourceProbe: new(sourceProbe),
 		addresses: service.newAddressView(settings),
 	}
+	node.latency = latency.NewMonitor(node.roster.GetMemberCount(), local.ComputeTiming(node.roster).TickInterval)
+	node.writeWatch.durations = node.latency.SyncTimes
 	node.conflicts, node.equivocations = newConflictFinder(node), openEquivocationLog(node)
 	node.pinLogs = checkpointstore.OpenPinLogs(settings.DataDirectory, part.File)
 	node.driver = newDriver(node, settings.NodeKey)
@@ -187,6 +192,7 @@ func (n *Node) openTimekeeper(settings *config.Node) (*timekeeper.Keeper, error)
 		Send:          n.send,
 		SendSerially:  n.sendSerially,
 		Broadcast:     n.tree.broadcastMessage,
+		PongObserver:  n.latency,
 		WriteFailures: &n.service.writeFailures,
 		GetTimeFloor:  getTimeFloor,
 		ReadHostClock: readHostClock,

@@ -109,7 +109,11 @@ func (n *Node) reportServiceState(ctx context.Context) {
 	maxRoundAge := n.settings.MaxRoundAge
 	filter := healthFilter{hasStarted: !n.roster.IsLargeGroup(), startDelay: rand.N(startReportRoundCount * maxRoundAge), maxLapse: maxRoundAge}
 	n.historyWatch.recordSample(nil, false, n.counter.Read())
-	for wait.ForPeriod(ctx, samplePeriod) {
+	for dueAt := n.counter.Read() + samplePeriod; wait.ForPeriod(ctx, samplePeriod); {
+		// The engine's load omits long pauses, which delay this loop instead.
+		now := n.counter.Read()
+		n.latency.RecordHostDelays(max(time.Duration(n.driver.processorDelay.Load()), now-dueAt), n.writeWatch.getDelay(now))
+		dueAt = now + samplePeriod
 		health, storage, status := n.GetHealth(), n.getStorageState(), n.timekeeper.GetStatus()
 		isWaiting := storage.LacksHistory && health.HasQuorum && n.canRepairLinks()
 		n.historyWatch.recordSample(n.listDamage(), isWaiting, n.counter.Read())

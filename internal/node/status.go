@@ -7,6 +7,7 @@ import (
 	"github.com/hillcrest-clearing/quorate/internal/broadcast"
 	"github.com/hillcrest-clearing/quorate/internal/conflict"
 	"github.com/hillcrest-clearing/quorate/internal/health"
+	"github.com/hillcrest-clearing/quorate/internal/latency"
 	"github.com/hillcrest-clearing/quorate/internal/staging"
 )
 
@@ -52,6 +53,7 @@ type Status struct {
 	// Protocol is that of AdoptedEpoch.
 	Protocol uint64
 	Staged   staging.State
+	Latency  latency.Report
 }
 
 // GetHealth returns the current health. It takes no lock.
@@ -85,7 +87,7 @@ func (n *Node) GetStatus() Status {
 		Storage: n.getStorageState(), Conflicts: *n.conflicts.conflicts.Load(), IsUpgrading: !n.roster.IsTwoPhase(),
 	}
 	status.Protocol, status.Staged = n.settings.GetGroupProtocol(), n.service.staged.GetState()
-	status.WriteFailures = n.service.writeFailures.ListFailures()
+	status.WriteFailures, status.Latency = n.service.writeFailures.ListFailures(), n.latency.BuildReport()
 	status.Senders, status.FormerSequences = make([]SenderStatus, n.roster.GetMemberCount()), map[string]uint64{}
 	for sender, sequence := range n.history.ListLastSequences() {
 		name := n.history.ListSenderNames()[sender]

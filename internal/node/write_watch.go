@@ -4,6 +4,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
+
 	"github.com/hillcrest-clearing/quorate/internal/counter"
 )
 
@@ -13,7 +15,8 @@ type writeWatch struct {
 	startedAt    atomic.Pointer[time.Duration]
 	lastDuration atomic.Int64
 	// endedAt is the counter value at the end of the last write. Only that goroutine uses it.
-	endedAt time.Duration
+	endedAt   time.Duration
+	durations prometheus.Observer
 }
 
 func (w *writeWatch) timeWrite(localCounter counter.Counter, write func() error) error {
@@ -23,6 +26,7 @@ func (w *writeWatch) timeWrite(localCounter counter.Counter, write func() error)
 	w.endedAt = localCounter.Read()
 	w.lastDuration.Store(int64(w.endedAt - startedAt))
 	w.startedAt.Store(nil)
+	w.durations.Observe((w.endedAt - startedAt).Seconds())
 	return err
 }
 

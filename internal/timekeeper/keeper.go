@@ -42,6 +42,8 @@ type Config struct {
 	ReadHostClock func() (evidence.Time, error)
 	// LogDirectory holds the synchronization log. It is created when needed.
 	LogDirectory string
+	// PongObserver may be nil.
+	PongObserver clock.PongObserver
 	// PinLog gets each archived round. It may be nil.
 	PinLog *pinlog.Log
 	// StatePath is the file of the clock's state, or empty if that is not stored.
@@ -108,6 +110,7 @@ func New(config Config) *Keeper {
 	keeper.node = clock.NewNode(clock.Config{
 		Roster: config.Roster, Self: config.Self, Signer: config.Signer, GetTimeFloor: config.GetTimeFloor,
 		GetByteTime:  func() time.Duration { return time.Duration(keeper.byteTime.Load()) },
+		PongObserver: config.PongObserver,
 		ObserveRound: keeper.logRounds.offerRound,
 		Random:       rand.New(systemRandom{}),
 		PollInterval: config.PollInterval, MaxRoundAge: config.MaxRoundAge, Drift: clock.NewDrift(config.MaxDriftPPM),

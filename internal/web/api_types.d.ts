@@ -32,6 +32,7 @@ interface BulletinPage {
 }
 
 interface Diagnosis {
+  code: string;
   severity: "error" | "warning";
   message: string;
   action: string;
@@ -45,6 +46,9 @@ interface PeerStatus {
   state: string;
   duplicate_key: boolean;
   last_error?: string;
+  slow?: boolean;
+  round_trip_seconds?: number;
+  host_delay_seconds?: number;
 }
 
 interface SenderStatus {

@@ -63,6 +63,17 @@ func TestTextFromMembersStaysText(t *testing.T) {
 	page.saveScreenshot("detail")
 }
 
+func TestMembersShowTheCauseOfSlowness(t *testing.T) {
+	node := startFakeNode(t)
+	node.status.Problems = []client.Diagnosis{{Severity: client.SeverityWarning, Code: "disk_slow"}}
+	peer := &node.status.Peers[0]
+	peer.Slow, peer.RoundTripSeconds, peer.HostDelaySeconds = true, 0.04, 0.08
+	page := openDashboard(t, node)
+	page.waitForText("#member-rows .health", "Slow disk")
+	page.waitForText("#member-rows tr:nth-child(3) .health", "Slow")
+	page.waitForText("#member-rows tr:nth-child(4)", "Round trip 40 ms, host delay 80 ms")
+}
+
 func TestFeedShowsTheNewestBulletinsAndItsState(t *testing.T) {
 	node := startFakeNode(t)
 	node.publishNumberedBodies(3)

@@ -85,7 +85,7 @@ type Member struct {
 func NewMember(roster *evidence.Roster, self int, signer evidence.Signer, seed [32]byte, now Now) *Member {
 	member := &Member{
 		Roster: roster, Self: self, Signer: signer, Random: rand.New(rand.NewChaCha8(seed)),
-		Timing: computeTiming(roster), Now: now, reachable: make([]bool, roster.GetMemberCount()),
+		Timing: ComputeTiming(roster), Now: now, reachable: make([]bool, roster.GetMemberCount()),
 	}
 	member.ProcessID = member.Random.Uint64() & wire.MaxProcessID
 	member.SetReachable(self, true)

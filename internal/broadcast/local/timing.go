@@ -30,7 +30,8 @@ type Timing struct {
 	MinSpreadTime time.Duration
 }
 
-func computeTiming(roster *evidence.Roster) Timing {
+// ComputeTiming returns the durations that derive from roster.
+func ComputeTiming(roster *evidence.Roster) Timing {
 	lifetime, memberCount := roster.Limits.BlockLifetime, time.Duration(roster.GetMemberCount())
 	// The work of a step grows with the member count, and above baseMemberCount so do the timers.
 	const baseMemberCount, baseTickInterval = 64, 20 * time.Millisecond

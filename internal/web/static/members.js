@@ -2,7 +2,7 @@
 // The table of members: each one's health, and its time source's interval around the agreed one.
 
 import { createElement, getElement, setText, updateChildren } from "./dom.js";
-import { computeWidthSeconds, formatCount, formatOffset } from "./format.js";
+import { computeWidthSeconds, formatCount, formatDuration, formatOffset } from "./format.js";
 
 /** @import { Indicator } from "./dom.js" */
 /** @typedef {{start: number, end: number}} Span */
@@ -30,6 +30,8 @@ const INDICATORS_BY_STATE = {
   fetching_history: { text: "Fetching history", tone: "warning" },
   history_incomplete: { text: "History incomplete", tone: "warning" },
   history_unavailable: { text: "History unavailable", tone: "error" },
+  host_starved: { text: "Starved host", tone: "warning" },
+  disk_slow: { text: "Slow disk", tone: "warning" },
   degraded: { text: "Degraded", tone: "warning" },
 };
 
@@ -52,6 +54,10 @@ function describeMember({ peer, state, hasDuplicateKey, verdict, misbehavior }) 
   const assessment = describeVerdict(verdict);
   // A faulty verdict is more specific than the member's own report of its source.
   if (["source_failed", "degraded"].includes(state) && verdict !== "holdover" && ["warning", "error"].includes(assessment.tone)) return assessment;
+  if (state === "serving" && peer?.slow && !["warning", "error"].includes(assessment.tone)) {
+    const detail = `Round trip ${formatDuration(peer.round_trip_seconds ?? 0)}, host delay ${formatDuration(peer.host_delay_seconds ?? 0)}`;
+    return { text: "Slow", tone: "warning", detail };
+  }
   return INDICATORS_BY_STATE[state] ?? assessment;
 }
 
@@ -59,14 +65,15 @@ function describeMember({ peer, state, hasDuplicateKey, verdict, misbehavior }) 
  * Returns this node's key of INDICATORS_BY_STATE, or "serving". The list of problems has the cause of "degraded".
  * @param {NodeStatus} status
  */
-function computeOwnState({ member, health, storage, failed_members: failedMembers }) {
+function computeOwnState({ member, health, storage, problems, failed_members: failedMembers }) {
   if (!health.ready) {
     if (!health.has_storage) return "storage_unavailable";
     if (!health.has_quorum) return "no_quorum";
     return health.has_time ? "catching_up" : "time_unavailable";
   }
   if (storage.unfetched_count > 0) return "history_incomplete";
-  return failedMembers.includes(member) ? "degraded" : "serving";
+  if (failedMembers.includes(member)) return "degraded";
+  return problems.find(({ code }) => ["host_starved", "disk_slow"].includes(code))?.code ?? "serving";
 }
 
 /**
