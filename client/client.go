@@ -77,9 +77,13 @@ func New(config Config) (*Client, error) {
 }
 
 // NewTransport returns the transport of the default Config.HTTPClient, for callers that need to set TLSClientConfig.
+// It uses HTTP/1.1, as a node does, in which any canceled request closes its connection and no other request.
 func NewTransport() *http.Transport {
+	var protocols http.Protocols
+	protocols.SetHTTP1(true)
 	return &http.Transport{
-		Proxy: http.ProxyFromEnvironment, MaxIdleConnsPerHost: maxIdleConnectionCount,
+		Protocols: &protocols,
+		Proxy:     http.ProxyFromEnvironment, MaxIdleConnsPerHost: maxIdleConnectionCount,
 		IdleConnTimeout: time.Minute, TLSHandshakeTimeout: 10 * time.Second, DisableCompression: true,
 	}
 }

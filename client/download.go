@@ -8,9 +8,9 @@ import (
 	"net"
 	"net/http"
 	"net/http/httptrace"
-	"net/textproto"
 	"net/url"
 	"os"
+	"sync/atomic"
 	"time"
 )
 
@@ -18,8 +18,6 @@ import (
 type timeouts struct {
 	// start bounds the time until the response's header, and idle each wait for a part of its body.
 	start, idle time.Duration
-	// resetsOnInterim makes start count from the last interim (1xx) response.
-	resetsOnInterim bool
 }
 
 var (
@@ -29,8 +27,8 @@ var (
 	publishTimeouts = timeouts{start: 20 * time.Second, idle: 15 * time.Second}
 	// scanTimeouts are for searches and files, which read the node's history.
 	scanTimeouts = timeouts{start: 2 * time.Minute, idle: 30 * time.Second}
-	// streamTimeouts rely on the progress line that a node sends every second, and on its interim responses while it checks a position.
-	streamTimeouts = timeouts{start: 10 * time.Second, idle: 10 * time.Second, resetsOnInterim: true}
+	// streamTimeouts rely on the progress line that a node sends every second.
+	streamTimeouts = timeouts{start: 10 * time.Second, idle: 10 * time.Second}
 )
 
 // download is a response body. It fails if the node sends nothing for idleTimeout.
@@ -49,24 +47,24 @@ func (c *Client) openDownload(
 	ctx context.Context, path string, parameters url.Values, body []byte, limits timeouts, edits ...func(*http.Request),
 ) (*download, error) {
 	ctx, cancel := context.WithCancelCause(ctx)
-	startTimer := time.AfterFunc(limits.start, func() {
-		cancel(fmt.Errorf("the node did not answer within %s: %w", limits.start, os.ErrDeadlineExceeded))
-	})
-	defer startTimer.Stop()
-	if limits.resetsOnInterim {
-		ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{Got1xxResponse: func(int, textproto.MIMEHeader) error {
-			startTimer.Reset(limits.start)
-			return nil
-		}})
+	// HTTP/2 keeps the connection of a canceled request, so each retry would use one that loses all packets.
+	var connection atomic.Pointer[net.Conn]
+	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: func(info httptrace.GotConnInfo) { connection.Store(&info.Conn) }})
+	startTimeout := func(timeout time.Duration, description string) *time.Timer {
+		return time.AfterFunc(timeout, func() {
+			cancel(fmt.Errorf("%s %s: %w", description, timeout, os.ErrDeadlineExceeded))
+			if used := connection.Load(); used != nil {
+				(*used).Close()
+			}
+		})
 	}
+	defer startTimeout(limits.start, "the node did not answer within").Stop()
 	response, err := c.sendRequest(ctx, path, parameters, body, edits) //nolint:bodyclose // download.Close closes it.
 	if err != nil {
 		defer cancel(nil)
 		return nil, explainError(ctx, err)
 	}
-	idleTimer := time.AfterFunc(limits.idle, func() {
-		cancel(fmt.Errorf("the response stalled for %s: %w", limits.idle, os.ErrDeadlineExceeded))
-	})
+	idleTimer := startTimeout(limits.idle, "the response stalled for")
 	idleTimer.Stop()
 	return &download{
 		ReadCloser: response.Body, header: response.Header, ctx: ctx, cancel: cancel, idleTimeout: limits.idle, idleTimer: idleTimer,
@@ -88,7 +86,8 @@ func (d *download) Close() error {
 // explainError replaces context.Canceled, which HTTP/2 returns whatever the cause, by the timeout that canceled ctx.
 // It makes a timeout of the transport, such as that of the TLS handshake, wrap os.ErrDeadlineExceeded too.
 func explainError(ctx context.Context, err error) error {
-	if cause := context.Cause(ctx); errors.Is(err, context.Canceled) && errors.Is(cause, os.ErrDeadlineExceeded) {
+	if cause := context.Cause(ctx); (errors.Is(err, context.Canceled) || errors.Is(err, net.ErrClosed)) &&
+		errors.Is(cause, os.ErrDeadlineExceeded) {
 		return cause
 	}
 	if failure, isNetError := errors.AsType[net.Error](err); isNetError && failure.Timeout() && ctx.Err() == nil &&

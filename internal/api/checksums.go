@@ -19,6 +19,9 @@ import (
 // checksumPollInterval is the period in which a stream looks for the records that its position names, while they are missing.
 const checksumPollInterval = 50 * time.Millisecond
 
+// checksumReadTime is the time after which one pass over the records starts no further read, so that a slow disk causes no client's timeout.
+const checksumReadTime = 2 * time.Second
+
 // checksumCheck compares the last records that a subscriber has consumed with this node's. A group that lost
 // bulletins with all its disks reuses their sequences, so a stream that trusted the sequences would skip the new ones.
 type checksumCheck struct {
@@ -30,16 +33,14 @@ type checksumCheck struct {
 	expected map[int]client.RecordChecksum
 	// token gets no checksums if it has read topics, since they would confirm a guess of any record.
 	token *token
-	// interim is nil once the response has begun.
-	interim *interimWriter
 }
 
 // newChecksumCheck adds those of request's client.ChecksumsHeader to the pending comparisons.
 // A cursor proves the other records before it.
 func (s *Server) newChecksumCheck(
-	request *http.Request, query *parameters, stream *history.Stream, pending map[int]client.RecordChecksum, interim *interimWriter,
+	request *http.Request, query *parameters, stream *history.Stream, pending map[int]client.RecordChecksum,
 ) (*checksumCheck, error) {
-	check := &checksumCheck{server: s, history: s.history, stream: stream, expected: pending, interim: interim, token: query.token}
+	check := &checksumCheck{server: s, history: s.history, stream: stream, expected: pending, token: query.token}
 	if request.Header[client.ChecksumsHeader] == nil {
 		return check, nil
 	}
@@ -97,18 +98,17 @@ func (s *Server) describeCursor(header http.Header, request *http.Request, query
 }
 
 // listOmittedChecksums returns those that the subscriber lacks: that of a pending comparison,
-// or else that of a record which this node can read. It precedes compareRecords.
+// or else that of a record which this node can read within checksumReadTime. It precedes compareRecords.
 func (c *checksumCheck) listOmittedChecksums(ctx context.Context) client.Sequences {
-	omitted := client.Sequences{}
+	omitted, startTime := client.Sequences{}, time.Now()
 	for sender, sequence := range c.omitted {
 		name := c.history.ListSenderNames()[sender]
 		if pending := c.expected[sender]; pending.Sequence == sequence {
 			omitted[name] = pending.Checksum
 			continue
-		} else if len(c.token.ReadTopics) > 0 {
+		} else if len(c.token.ReadTopics) > 0 || time.Since(startTime) > checksumReadTime {
 			continue
 		}
-		c.interim.reportProgress()
 		if checksum, err := readChecksum(ctx, c.history, sender, sequence); err == nil {
 			omitted[name] = checksum
 		}
@@ -119,9 +119,11 @@ func (c *checksumCheck) listOmittedChecksums(ctx context.Context) client.Sequenc
 // compareRecords compares the records that this node has by now. For an unreadable record, or one before the node's
 // checkpoint for whose fetch the stream does not wait, it compares a peer's certified copy. A lost record's sequence is not reused.
 func (c *checksumCheck) compareRecords(ctx context.Context) error {
-	unreadable, readErrors := map[int]uint64{}, map[int]error{}
+	unreadable, readErrors, startTime := map[int]uint64{}, map[int]error{}, time.Now()
 	for _, sender := range slices.Sorted(maps.Keys(c.expected)) {
-		c.interim.reportProgress()
+		if time.Since(startTime) > checksumReadTime {
+			break // The others stay pending.
+		}
 		sequence := c.expected[sender].Sequence
 		record, err := readRecordInSlice(ctx, c.history, sender, sequence)
 		switch {
@@ -141,7 +143,6 @@ func (c *checksumCheck) compareRecords(ctx context.Context) error {
 	if len(unreadable) == 0 {
 		return nil
 	}
-	c.interim.reportProgress()
 	ctx, cancel := context.WithTimeout(ctx, positionCheckTimeout)
 	defer cancel()
 	var records map[int]evidence.Record

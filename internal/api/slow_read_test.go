@@ -59,6 +59,40 @@ func (s slowFile) ReadAt(buffer []byte, offset int64) (int, error) {
 // The records that the position names take 12 s to read, and the client waits 10 s for a response.
 func TestStreamResumesFromAPositionOnASlowDisk(t *testing.T) {
 	t.Parallel()
+	for name, connect := range map[string]func(*fixture) *client.Client{
+		"direct": func(f *fixture) *client.Client { return f.client },
+		"nginx": func(f *fixture) *client.Client {
+			return f.connectThroughNginx(client.NewTransport(), func(address string) string { return address })
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			f, position, slowReadCount := startSlowDiskFixture(t)
+			subscription := requireValue(connect(f).Subscribe(t.Context(), client.SubscribeOptions{Position: position}))(t)
+			defer subscription.Close()
+			expectEqual(t, "body", requireValue(readNextBody(subscription))(t), "next")
+			expectEqual(t, "all slow reads precede the record", slowReadCount.Load() <= 0, true)
+		})
+	}
+}
+
+func TestMismatchThatASlowDiskShowsLateIsReported(t *testing.T) {
+	t.Parallel()
+	f, position, _ := startSlowDiskFixture(t)
+	checksum := position.Checksums["node-3"]
+	checksum.Checksum++
+	position.Checksums["node-3"] = checksum
+	subscription := requireValue(f.client.Subscribe(t.Context(), client.SubscribeOptions{Position: position}))(t)
+	defer subscription.Close()
+	body, err := readNextBody(subscription)
+	if !client.HasCode(err, client.CodePositionInvalid) {
+		t.Errorf("body is %q and error is %v, expected %s", body, err, client.CodePositionInvalid)
+	}
+}
+
+// startSlowDiskFixture returns a position after one record of each sender, and the number of slow reads that remain.
+func startSlowDiskFixture(t *testing.T) (*fixture, client.Position, *atomic.Int64) {
+	t.Helper()
 	f := newFixture(t)
 	for sender := range memberCount {
 		f.deliverTexts(sender, "", "consumed")
@@ -74,8 +108,5 @@ func TestStreamResumesFromAPositionOnASlowDisk(t *testing.T) {
 	f.deliverTexts(1, "", "next")
 
 	fileSystem.slowReadCount.Store(memberCount)
-	subscription := requireValue(f.client.Subscribe(t.Context(), client.SubscribeOptions{Position: position}))(t)
-	defer subscription.Close()
-	expectEqual(t, "all slow reads precede the response", fileSystem.slowReadCount.Load() <= 0, true)
-	expectEqual(t, "body", requireValue(readNextBody(subscription))(t), "next")
+	return f, position, fileSystem.slowReadCount
 }

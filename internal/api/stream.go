@@ -31,7 +31,6 @@ var (
 // handleStream reads from the store at the subscriber's pace. Nothing is queued for it, so
 // a stalled subscriber holds streamChunkSize bytes, and needs no write deadline.
 func (s *Server) handleStream(response http.ResponseWriter, request *http.Request, query *parameters) error {
-	interim := newInterimWriter(response, request)
 	stream, pending, err := s.openStream(request, query)
 	if err != nil {
 		return err
@@ -41,7 +40,7 @@ func (s *Server) handleStream(response http.ResponseWriter, request *http.Reques
 	if err := position.confirmPosition(request.Context(), isConfirmedLive); err != nil {
 		return err
 	}
-	checksums, err := s.newChecksumCheck(request, query, stream, pending, interim)
+	checksums, err := s.newChecksumCheck(request, query, stream, pending)
 	if err != nil {
 		return err
 	}
@@ -50,7 +49,7 @@ func (s *Server) handleStream(response http.ResponseWriter, request *http.Reques
 	if err := checksums.compareRecords(request.Context()); err != nil {
 		return err
 	}
-	if checksums.interim = nil; len(omitted) > 0 {
+	if len(omitted) > 0 {
 		response.Header().Set(client.ChecksumsHeader, omitted.String())
 	}
 	response.Header().Set(client.ClusterHeader, s.clusterID.String())
