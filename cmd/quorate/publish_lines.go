@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"io"
 	"iter"
+	"net/http"
 	"os"
 	"slices"
 	"strings"
@@ -178,7 +179,7 @@ func (p *publishCommand) publishBatches(
 				continue
 			case p.adoptIDPrefix(publishError):
 				continue
-			case !queue.isValidated && len(batch) > 1 && isLineRefusal(publishError):
+			case len(batch) > 1 && (isSizeRefusal(publishError) || !queue.isValidated && isLineRefusal(publishError)):
 				count = len(batch) / 2
 				continue
 			case publishError != nil:
@@ -195,6 +196,11 @@ func (p *publishCommand) publishBatches(
 		return droppedCount, nil
 	}
 	return droppedCount, err
+}
+
+// isSizeRefusal reports whether the node or a proxy has refused a batch because of its size.
+func isSizeRefusal(err error) bool {
+	return findRefusal(err).Status == http.StatusRequestEntityTooLarge
 }
 
 // isLineRefusal reports whether the node has accepted nothing of a batch because of one of its lines.
