@@ -11,6 +11,23 @@ groups:
           summary: "{{ $labels.instance }} does not answer."
           action: Read `journalctl -u quorate`. systemd starts the node again every 2 seconds.
 
+      # Each restart can reset the `for` of the other rules.
+      - alert: QuorateRestarting
+        expr: changes(process_start_time_seconds{job="quorate"}[15m]) >= 3
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $labels.instance }} restarts repeatedly."
+          action: Read `journalctl -u quorate` for the cause of the exits.
+
+      # This covers the errors without a rule of their own.
+      - alert: QuorateLastingError
+        expr: max without (code) (quorate_problem{severity="error"}) == 1
+        for: 15m
+        labels: { severity: warning }
+        annotations:
+          summary: "The status of {{ $labels.instance }} has had an error for 15 minutes."
+          action: Follow `quorate status`.
+
       - alert: QuorateNotReady
         expr: quorate_ready == 0
         for: 1m
@@ -103,7 +120,7 @@ groups:
         for: 5m
         labels: { severity: warning }
         annotations:
-          summary: "The API certificate of {{ $labels.instance }} expires within 14 days, or its files are invalid."
+          summary: "The API certificate chain of {{ $labels.instance }} expires within 14 days, or its files are invalid."
           action: Replace tls_certificate_file and tls_key_file. The node needs no restart.
 
       - alert: QuorateTimeSourceFaulty

@@ -4,10 +4,21 @@ import (
 	"io"
 	"net/http"
 	"os"
+	"os/exec"
 	"regexp"
 	"strings"
 	"testing"
 )
+
+func TestAlertRulesFireInPrometheus(t *testing.T) {
+	t.Parallel()
+	if _, err := exec.LookPath("promtool"); err != nil {
+		t.Skip("promtool is not on PATH")
+	}
+	if output, err := exec.Command("promtool", "test", "rules", "../../packaging/alerts_test.yml").CombinedOutput(); err != nil {
+		t.Errorf("promtool: %v\n%s", err, output)
+	}
+}
 
 // TestAlertRulesUseServedMetrics fails when a metric is renamed, which would silently disable its alert.
 func TestAlertRulesUseServedMetrics(t *testing.T) {
@@ -31,7 +42,7 @@ func TestAlertRulesUseServedMetrics(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	for _, name := range regexp.MustCompile(`quorate_\w+`).FindAllString(string(rules), -1) {
+	for _, name := range regexp.MustCompile(`(quorate|process)_\w+`).FindAllString(string(rules), -1) {
 		if !strings.Contains(string(metrics), "\n"+name+" ") && !strings.Contains(string(metrics), "\n"+name+"{") {
 			t.Errorf("packaging/alerts.yml uses %s, which /metrics does not serve", name)
 		}
