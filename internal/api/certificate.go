@@ -2,8 +2,10 @@ package api
 
 import (
 	"crypto/tls"
+	"crypto/x509"
 	"fmt"
 	"log/slog"
+	"time"
 )
 
 // certificateLoader has the API's TLS certificate. While the files are invalid, as between the
@@ -22,6 +24,17 @@ func newCertificateLoader(certificateFile, keyFile string, logger *slog.Logger) 
 		}
 		return &certificate, nil
 	})
+}
+
+// findChainExpiry returns the first expiry in the chain, since clients reject an expired intermediate too.
+func findChainExpiry(chain *tls.Certificate) time.Time {
+	expiry := chain.Leaf.NotAfter
+	for _, encoded := range chain.Certificate[1:] {
+		if issuer, err := x509.ParseCertificate(encoded); err == nil && issuer.NotAfter.Before(expiry) {
+			expiry = issuer.NotAfter
+		}
+	}
+	return expiry
 }
 
 func newTLSConfig(loader *certificateLoader) *tls.Config {

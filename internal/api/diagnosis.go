@@ -249,7 +249,7 @@ func (d *diagnoser) diagnoseCredentials() {
 	}
 	// Clients judge the expiry by their host clocks, not by the trusted time.
 	if expiry := d.state.certificateExpiry; !expiry.IsZero() && time.Until(expiry) < certificateWarningTime {
-		d.addWarning("certificate_expiring", fmt.Sprintf("The API's TLS certificate is valid only until %s.",
+		d.addWarning("certificate_expiring", fmt.Sprintf("The API's TLS certificate or one of its intermediates is valid only until %s.",
 			expiry.UTC().Format(time.RFC3339)), "Replace tls_certificate_file and tls_key_file. The node needs no restart.")
 	}
 }

@@ -113,7 +113,7 @@ func (c statusCollector) Collect(output chan<- prometheus.Metric) {
 	sink.addCounter("storage_commits_total", "Synced writes.", state.storage.CommitCount)
 	sink.addCounter("storage_damage_total", "Damaged items found on disk.", state.storage.DamageCount)
 	if expiry := state.certificateExpiry; !expiry.IsZero() {
-		sink.addGauge("tls_certificate_expiry_timestamp_seconds", "Unix time at which the API's certificate expires.",
+		sink.addGauge("tls_certificate_expiry_timestamp_seconds", "Unix time at which the API's certificate chain expires.",
 			float64(expiry.Unix()))
 	}
 	sink.addGauge("build_info", "1, with the release as a label.", 1, "version", version.GetRelease())

@@ -169,7 +169,7 @@ func (s *Server) Run(ctx context.Context) error {
 		WriteTimeout:      transferTimeout + defaultWaitTimeout,
 		IdleTimeout:       idleTimeout,
 		MaxHeaderBytes:    math.MaxInt32, // See headerLimiter.
-		ErrorLog:          slog.NewLogLogger(s.logger.Handler(), slog.LevelWarn),
+		ErrorLog:          newErrorLog(s.logger),
 	}
 	defer server.Close()
 	failure := make(chan error, 2)

@@ -48,7 +48,7 @@ func (s *Server) takeLocalSnapshot() *snapshot {
 	_, state.tokenError = s.tokens.getValue(reloadInterval)
 	if s.certificate != nil {
 		certificate, err := s.certificate.getValue(reloadInterval)
-		state.certificateExpiry, state.certificateError = certificate.Leaf.NotAfter, err
+		state.certificateExpiry, state.certificateError = findChainExpiry(certificate), err
 	}
 	return state
 }
