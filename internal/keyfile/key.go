@@ -86,13 +86,13 @@ func parseKey(path string, block *pem.Block) (evidence.PrivateKey, error) {
 	return evidence.PrivateKey(key), nil
 }
 
-// CheckPrivate requires that only its owner has access to the file at path.
+// CheckPrivate requires that only its owner, and through an ACL this process's user, has access to the file at path.
 func CheckPrivate(path string) error {
 	info, err := os.Stat(path)
 	if err != nil {
 		return err
 	}
-	if permissions := info.Mode().Perm(); permissions&0o077 != 0 {
+	if permissions := info.Mode().Perm(); permissions&0o077 != 0 && !hasPrivateACL(path) {
 		return fmt.Errorf("%s has mode %04o, expected no access for group and others: run `chmod 600 %s`", path, permissions, path)
 	}
 	return nil

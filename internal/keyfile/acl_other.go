@@ -1,0 +1,5 @@
+//go:build !linux
+
+package keyfile
+
+func hasPrivateACL(string) bool { return false }
