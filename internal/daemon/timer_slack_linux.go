@@ -2,6 +2,7 @@ package daemon
 
 import (
 	"os"
+	"os/exec"
 	"syscall"
 	"time"
 
@@ -22,7 +23,14 @@ func CoarsenTimers() {
 	if err != nil || slack == 0 || time.Duration(slack) >= timerSlack {
 		return
 	}
-	if path, err := os.Executable(); err == nil && unix.Prctl(unix.PR_SET_TIMERSLACK, uintptr(timerSlack), 0, 0, 0) == nil {
+	// The kernel names a process after the path that it executes. Under a dynamic loader, the running file is that loader.
+	path, err := exec.LookPath(os.Args[0])
+	if err != nil {
+		return
+	}
+	named, _ := os.Stat(path) // SameFile is false for nil.
+	running, _ := os.Stat("/proc/self/exe")
+	if os.SameFile(named, running) && unix.Prctl(unix.PR_SET_TIMERSLACK, uintptr(timerSlack), 0, 0, 0) == nil {
 		_ = syscall.Exec(path, os.Args, os.Environ())
 	}
 }
