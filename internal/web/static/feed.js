@@ -52,11 +52,17 @@ export class Feed {
       pauseButton.textContent = this.#isPaused ? "Resume" : "Pause";
       this.#renderState();
     };
+    getElement("detail").onclose = () => this.#recoverFocus();
     this.#renderState();
     setInterval(() => {
       this.#recordTick();
       this.#renderState();
     }, RENDER_INTERVAL_MS);
+  }
+
+  /** Focuses the list if the focused item, or the one that opened the dialog, has left it. */
+  #recoverFocus() {
+    if (!document.activeElement?.matches(":not(body, #detail *)")) this.#list.focus({ preventScroll: true });
   }
 
   /** A page that was suspended has missed the statuses of that time. */
@@ -119,9 +125,11 @@ export class Feed {
     const bulletins = await this.#loadBulletins(loader, newRanges, isRestart);
     this.#failedLoader = undefined;
     if (this.#isPaused) return;
+    const hadFocus = this.#list.contains(document.activeElement);
     if (isRestart) this.#list.replaceChildren();
     const prependedCount = this.#mergeBulletins(bulletins);
     while (this.#list.childElementCount > MAX_BULLETIN_COUNT) this.#list.lastElementChild?.remove();
+    if (hadFocus) this.#recoverFocus();
     this.#lacksSkipped = loader.hasSkipped || (this.#lacksSkipped && !isRestart);
     const remainingRowCount = isRestart ? 0 : Math.max(0, this.#uncertainRowCount - prependedCount);
     this.#uncertainRowCount = loader.hasLost ? MAX_BULLETIN_COUNT : remainingRowCount;

@@ -118,10 +118,17 @@ export class Search {
     this.#moreButton.hidden = this.#warning.hidden = true;
     try {
       this.#query = new Query(this.#client, readParameters(form));
-      void this.#loadResults(this.#query);
+      void this.#loadResults(this.#query).then(() => this.#revealOutcome());
     } catch (error) {
       updateNotice(this.#error, formatError(error));
+      this.#revealOutcome();
     }
+  }
+
+  /** On a small screen, the form fills the viewport. */
+  #revealOutcome() {
+    const outcome = this.#error.hidden ? (this.#list.firstElementChild ?? this.#state) : this.#error;
+    outcome.scrollIntoView({ block: "nearest" });
   }
 
   /** @param {Query} query */

@@ -11,6 +11,14 @@ import { listLastSequences } from "./senders.js";
 /** The delivery rate is the mean over this many status responses. */
 const RATE_SAMPLE_COUNT = 5;
 
+/** @type {Record<string, Indicator>} The problems of a node that connects to no member. */
+const IDLE_STATES_BY_CODE = {
+  key_removed: { text: "Not a member", tone: "error" },
+  epoch_pending: { text: "Not a member yet", tone: "warning" },
+  upgrade_required: { text: "Upgrade required", tone: "error" },
+  upgrade_pending: { text: "Upgrade pending", tone: "warning" },
+};
+
 /**
  * @param {NodeStatus["health"]} health
  * @returns {Indicator}
@@ -83,11 +91,12 @@ export class Summary {
     const name = status.member || "follower";
     document.title = `${name} · quorate`;
     setText(getElement("node-name"), name);
-    // A follower knows nothing of the members' nodes.
-    for (const id of ["time-tile", "margin-tile", "quorum-tile", "members"]) getElement(id).hidden = !status.member;
+    // A follower or a node outside the roster knows nothing of the members' nodes.
+    const idleState = status.problems.map(({ code }) => IDLE_STATES_BY_CODE[code]).find(Boolean);
+    for (const id of ["time-tile", "margin-tile", "quorum-tile", "members"]) getElement(id).hidden = !status.member || Boolean(idleState);
     setText(getElement("roster-digest"), `roster ${status.roster_digest.slice(0, 16)}`);
     getElement("roster-digest").title = status.roster_digest;
-    updatePill(getElement("node-state"), describeHealth({ ...status.health, has_time: status.health.has_time || !status.member }));
+    updatePill(getElement("node-state"), idleState ?? describeHealth({ ...status.health, has_time: status.health.has_time || !status.member }));
     renderTile("time-tile", describeTime(status));
     renderTile("margin-tile", describeMargin(status));
     renderTile("quorum-tile", describeQuorum(status));
