@@ -83,11 +83,10 @@ func (d *download) Close() error {
 	return d.ReadCloser.Close()
 }
 
-// explainError replaces context.Canceled, which HTTP/2 returns whatever the cause, by the timeout that canceled ctx.
+// explainError replaces an error that follows a timeout, such as context.Canceled or a closed connection, by that timeout.
 // It makes a timeout of the transport, such as that of the TLS handshake, wrap os.ErrDeadlineExceeded too.
 func explainError(ctx context.Context, err error) error {
-	if cause := context.Cause(ctx); (errors.Is(err, context.Canceled) || errors.Is(err, net.ErrClosed)) &&
-		errors.Is(cause, os.ErrDeadlineExceeded) {
+	if cause := context.Cause(ctx); err != nil && errors.Is(cause, os.ErrDeadlineExceeded) && !errors.Is(err, cause) {
 		return cause
 	}
 	if failure, isNetError := errors.AsType[net.Error](err); isNetError && failure.Timeout() && ctx.Err() == nil &&

@@ -19,7 +19,7 @@ import (
 // checksumPollInterval is the period in which a stream looks for the records that its position names, while they are missing.
 const checksumPollInterval = 50 * time.Millisecond
 
-// checksumReadTime is the time after which one pass over the records starts no further read, so that a slow disk causes no client's timeout.
+// checksumReadTime is the time after which a pass over the records starts no read, so that a slow disk causes no client's timeout.
 const checksumReadTime = 2 * time.Second
 
 // checksumCheck compares the last records that a subscriber has consumed with this node's. A group that lost

@@ -27,7 +27,8 @@ func describeDelays(status *client.Status, report *latency.Report, self int) {
 func (d *diagnoser) diagnoseSlowness() {
 	report := &d.state.broadcast.Latency
 	if report.IsStarved {
-		d.addWarning("host_starved", fmt.Sprintf("This node waits up to %s for a processor.", report.ProcessorDelay.Round(time.Millisecond)),
+		d.addWarning("host_starved",
+			fmt.Sprintf("This node waits up to %s for a processor.", report.ProcessorDelay.Round(time.Millisecond)),
 			"Check this host's load, its steal time, swapping, and the CPU quota of the service.")
 	}
 	if report.HasSlowDisk && d.state.broadcast.Storage.StalledFor == 0 {

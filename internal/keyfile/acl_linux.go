@@ -23,8 +23,9 @@ func hasPrivateACL(path string) bool {
 		return false
 	}
 	for entry := range slices.Chunk(attribute[headerSize:size], entrySize) {
-		tag, permissions, id := binary.LittleEndian.Uint16(entry), binary.LittleEndian.Uint16(entry[2:]), binary.LittleEndian.Uint32(entry[4:])
-		if isOwnUser := tag == tagUser && id == uint32(os.Geteuid()); permissions != 0 && tag != tagOwner && tag != tagMask && !isOwnUser {
+		tag, permissions := binary.LittleEndian.Uint16(entry), binary.LittleEndian.Uint16(entry[2:])
+		isOwnUser := tag == tagUser && binary.LittleEndian.Uint32(entry[4:]) == uint32(os.Geteuid())
+		if permissions != 0 && tag != tagOwner && tag != tagMask && !isOwnUser {
 			return false
 		}
 	}

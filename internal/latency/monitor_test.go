@@ -13,10 +13,12 @@ func TestReportNamesOnlyTheCause(t *testing.T) {
 		sampleCount                                                  int
 		expected                                                     verdict
 	}{
-		"healthy":        {sampleCount: windowSize},
-		"distant peer":   {distance: slow, sampleCount: windowSize},
-		"short episode":  {processorDelay: slow, syncTime: time.Second, queueTime: slow, sampleCount: windowSize / 2},
-		"starved host":   {processorDelay: slow, syncTime: slow, queueTime: slow, sampleCount: windowSize, expected: verdict{isStarved: true}},
+		"healthy":       {sampleCount: windowSize},
+		"distant peer":  {distance: slow, sampleCount: windowSize},
+		"short episode": {processorDelay: slow, syncTime: time.Second, queueTime: slow, sampleCount: windowSize / 2},
+		"starved host": {
+			processorDelay: slow, syncTime: slow, queueTime: slow, sampleCount: windowSize, expected: verdict{isStarved: true},
+		},
 		"slow disk":      {syncTime: slow, sampleCount: windowSize, expected: verdict{hasSlowDisk: true}},
 		"congested link": {queueTime: slow, sampleCount: windowSize - 1, expected: verdict{isPeerSlow: true}},
 		"slow peer host": {peerHostDelay: slow, sampleCount: 1, expected: verdict{isPeerSlow: true}},

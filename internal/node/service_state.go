@@ -107,7 +107,9 @@ func (n *Node) reportServiceState(ctx context.Context) {
 	const startReportRoundCount = 6
 	samplePeriod := max(minSamplePeriod, time.Duration(n.roster.GetMemberCount())*samplePeriodPerMember)
 	maxRoundAge := n.settings.MaxRoundAge
-	filter := healthFilter{hasStarted: !n.roster.IsLargeGroup(), startDelay: rand.N(startReportRoundCount * maxRoundAge), maxLapse: maxRoundAge}
+	filter := healthFilter{
+		hasStarted: !n.roster.IsLargeGroup(), startDelay: rand.N(startReportRoundCount * maxRoundAge), maxLapse: maxRoundAge,
+	}
 	n.historyWatch.recordSample(nil, false, n.counter.Read())
 	for dueAt := n.counter.Read() + samplePeriod; wait.ForPeriod(ctx, samplePeriod); {
 		// The engine's load omits long pauses, which delay this loop instead.

@@ -25,7 +25,8 @@ func TestRemovedMemberShowsNoOutage(t *testing.T) {
 func TestSmallScreenShowsAllProblemsAndTheFirstResult(t *testing.T) {
 	node := startFakeNode(t)
 	node.publishNumberedBodies(3)
-	node.status.Problems = slices.Repeat([]client.Diagnosis{{Severity: client.SeverityWarning, Action: strings.Repeat("Repair it. ", 15)}}, 3)
+	problem := client.Diagnosis{Severity: client.SeverityWarning, Action: strings.Repeat("Repair it. ", 15)}
+	node.status.Problems = slices.Repeat([]client.Diagnosis{problem}, 3)
 	page := openDashboard(t, node)
 	page.runActions(chromedp.EmulateViewport(375, 553))
 	page.waitForCount("#problems p", 3)
