@@ -45,7 +45,7 @@ needs a collected rejoin and first term, and then connections on demand.**
 | Voting | | 44 | 38 |
 | All nodes ready | | 73 | 53 |
 
-With IFMA, `thousand-steady.toml` passed, with 100 MiB at the median node. Without, `thousand-lying-sources.toml` had lapses of time throughout, and had not ended after 175 s.
+With IFMA, `thousand-steady.toml` passed, with 100 MiB at the median node. `thousand-lying-sources.toml` was ready after 59 s, and failed 12 requests in a lapse of time. Without, `thousand-lying-sources.toml` had lapses of time throughout, and had not ended after 175 s.
 A second start without IFMA, at `bdc7e8f2`, was not ready after 90 s, with 2,569 lapses at the 1,000 nodes. So 300 bulletins a second have not been measured.
 
 ## Options that failed or were not built
