@@ -59,7 +59,8 @@ const ProbePaddingSize = 48 << 10
 
 var probePadding [ProbePaddingSize]byte
 
-// Probe measures a link. A member sends one without padding, and then one with padding and the same nonce.
+// Probe measures a link. A member sends one without padding, and then one with padding. The first has only the low
+// 32 bits of the nonce, which follows the padding, so the time until a reply bounds that of the transfer.
 type Probe struct {
 	Nonce    uint64
 	IsPadded bool
@@ -68,22 +69,23 @@ type Probe struct {
 // GetKind returns KindProbe.
 func (*Probe) GetKind() Kind { return KindProbe }
 
-// nonce u64 | is_padded u8 | padding
+// is_padded u8 | padding | nonce u64
 func (m *Probe) appendFields(buffer []byte) []byte {
-	if buffer = codec.AppendBool(codec.AppendUint64(buffer, m.Nonce), m.IsPadded); m.IsPadded {
+	if buffer = codec.AppendBool(buffer, m.IsPadded); m.IsPadded {
 		buffer = append(buffer, probePadding[:]...)
 	}
-	return buffer
+	return codec.AppendUint64(buffer, m.Nonce)
 }
 
 func (m *Probe) readFields(_ *evidence.Roster, _ int, reader *codec.Reader) {
-	m.Nonce, m.IsPadded = reader.ReadUint64(), reader.ReadBool()
+	m.IsPadded = reader.ReadBool()
 	if m.IsPadded && !bytes.Equal(reader.ReadBytes(ProbePaddingSize), probePadding[:]) {
 		reader.Failf("the padding of a probe is not zero")
 	}
+	m.Nonce = reader.ReadUint64()
 }
 
-// ProbeReply reports the time between the arrivals of the two probes with Nonce.
+// ProbeReply reports the time between the arrivals of two probes. Nonce is that of the padded one.
 type ProbeReply struct {
 	Nonce uint64
 	Gap   time.Duration

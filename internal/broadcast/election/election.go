@@ -168,7 +168,7 @@ func (e *Election) GetDeadline() time.Duration {
 func (e *Election) Tick() {
 	// While the cycles stay long, a probe mostly adds load. It stays necessary, since a faulty relay can keep them long.
 	isStale := e.member.Now.Counter > e.prober.expiresAt+e.member.Roster.Limits.BlockLifetime
-	if e.member.SpreadTime > 0 && (isStale || e.prober.isRecovering || !e.monitor.hasLongCycle()) || len(e.prober.pending) > 0 {
+	if e.member.SpreadTime > 0 && (isStale || e.prober.isDoubtful || !e.monitor.hasLongCycle()) || len(e.prober.pending) > 0 {
 		e.prober.requireResult()
 	}
 	// The relay chooses its route by the result, so it renews one that precedes a long cycle.

@@ -82,7 +82,7 @@ func (e *testedElection) update() {
 	}
 	if probes := roletest.TakeSent[*wire.Probe](e.Fixture); len(probes) > 0 {
 		e.AdvanceTime(e.transferTime)
-		e.HandleProbeReply(probes[0].To, &wire.ProbeReply{Nonce: probes[0].Message.Nonce, Gap: e.transferTime})
+		e.HandleProbeReply(probes[0].To, &wire.ProbeReply{Nonce: probes[1].Message.Nonce, Gap: e.transferTime})
 		e.Update()
 	}
 	for _, sent := range roletest.TakeSent[*wire.Term](e.Fixture) {
@@ -465,7 +465,7 @@ func TestSlowLinksExcuseTheRelayUntilTheyRecover(t *testing.T) {
 func TestProbeReplyCountsOnlyWithItsNonceAndUpToTheElapsedTime(t *testing.T) {
 	e := startElection(t)
 	e.ReportOmission()
-	probe := roletest.TakeSent[*wire.Probe](e.Fixture)[0]
+	probe := roletest.TakeSent[*wire.Probe](e.Fixture)[1]
 	e.HandleProbeReply(probe.To, &wire.ProbeReply{Nonce: probe.Message.Nonce + 1})
 	roletest.RequireSent[*wire.Term](e.Fixture, 0)
 	e.HandleProbeReply(probe.To, &wire.ProbeReply{Nonce: probe.Message.Nonce, Gap: time.Hour})

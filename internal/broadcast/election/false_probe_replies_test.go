@@ -13,18 +13,19 @@ import (
 
 // The links are fast. A faulty peer replies just before the probe would be repeated, and claims the longest gap.
 func TestFalseProbeRepliesDoNotProlongSlowLinks(t *testing.T) {
-	const episodeCount, maxEpisodeLength = 200, time.Minute
+	const episodeCount, maxEpisodeLength = 2000, time.Minute
 	e := startElectionOfSize(t, 61)
 	firstFaultyPeer, slowTime, longest := e.GetMemberCount()-e.GetFaultBound(), time.Duration(0), time.Duration(0)
 	for range episodeCount {
 		startedAt := e.Member.Now.Counter
+		e.prober.slowCount, e.prober.lastPeer = confirmationCount, e.Member.Self
 		for e.Member.SpreadTime = e.Limits.BlockLifetime; e.Member.SpreadTime > 0; e.AdvanceTime(e.Member.Timing.TickInterval) {
 			if e.Member.Now.Counter-startedAt > maxEpisodeLength {
 				t.Fatalf("the links count as slow after %s, expected fast", maxEpisodeLength)
 			}
 			e.prober.requireResult()
 			if probes := roletest.TakeSent[*wire.Probe](e.Fixture); len(probes) > 0 {
-				reply := &wire.ProbeReply{Nonce: probes[0].Message.Nonce}
+				reply := &wire.ProbeReply{Nonce: probes[1].Message.Nonce}
 				if probes[0].To >= firstFaultyPeer {
 					reply.Gap = time.Hour
 					e.AdvanceTime(e.Member.Timing.MinTimeout)
@@ -56,7 +57,7 @@ func TestFaultyPeersDeceiveAMemberOnFastLinksOnlyUntilItKnowsAnHonestOne(t *test
 		for _, probe := range probes {
 			peers = append(peers, probe.To)
 		}
-		reply, first := &wire.ProbeReply{Nonce: probes[0].Message.Nonce}, max(0, slices.IndexFunc(peers, isFaulty))
+		reply, first := &wire.ProbeReply{Nonce: probes[1].Message.Nonce}, max(0, slices.IndexFunc(peers, isFaulty))
 		if !slices.ContainsFunc(peers, func(peer int) bool { return !isFaulty(peer) }) {
 			reply.Gap, slowCount = time.Hour, slowCount+1
 			e.AdvanceTime(2 * e.Member.Timing.MinTimeout)
@@ -64,4 +65,39 @@ func TestFaultyPeersDeceiveAMemberOnFastLinksOnlyUntilItKnowsAnHonestOne(t *test
 		e.prober.handleReply(peers[first], reply)
 	}
 	roletest.RequireBetween(t, "count of slow results", slowCount, 0, maxSlowCount)
+}
+
+// replyToProbe waits for the next probe, and answers it after delay with gap.
+func (e *testedElection) replyToProbe(delay, gap time.Duration) {
+	for e.prober.requireResult() {
+		e.AdvanceTime(e.Member.Timing.TickInterval)
+	}
+	padded := roletest.TakeSent[*wire.Probe](e.Fixture)[1]
+	e.AdvanceTime(delay)
+	e.prober.handleReply(padded.To, &wire.ProbeReply{Nonce: padded.Message.Nonce, Gap: gap})
+}
+
+func TestOnlyAPromptReplyRefutesUnconfirmedSlowResults(t *testing.T) {
+	const delay = 90 * time.Millisecond
+	for slowCount := 1; slowCount <= confirmationCount; slowCount++ {
+		for _, replyDelay := range []time.Duration{0, delay} {
+			e := startElectionOfSize(t, 61)
+			for range slowCount {
+				e.replyToProbe(delay, delay)
+			}
+			slowAt := e.Member.Now.Counter
+			e.replyToProbe(replyDelay, 0)
+			isRefuted := e.Member.SpreadTime == 0 && e.Member.Now.Counter-slowAt <= e.Member.Timing.MinTimeout
+			name := fmt.Sprintf("refutation of %d results by a reply after %s", slowCount, replyDelay)
+			roletest.RequireEqual(t, name, isRefuted, replyDelay == 0 && slowCount < confirmationCount)
+		}
+	}
+}
+
+func TestReplyToTheShortProbeIsNoResult(t *testing.T) {
+	e := startElection(t)
+	e.prober.requireResult()
+	short := roletest.TakeSent[*wire.Probe](e.Fixture)[0]
+	e.prober.handleReply(short.To, &wire.ProbeReply{Nonce: short.Message.Nonce})
+	roletest.RequireEqual(t, "result", e.prober.hasResult(), false)
 }

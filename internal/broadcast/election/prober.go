@@ -8,6 +8,9 @@ import (
 	"github.com/hillcrest-clearing/quorate/internal/wire"
 )
 
+// confirmationCount is the number of slow results in a row after which one prompt reply no longer refutes them.
+const confirmationCount = 4
+
 // prober measures this member's links to other peers, since a slow network and a slow relay cause the same delays. It sends a short
 // and a padded message, and the peer reports the time between them. A busy peer delays both, and only a slow link separates them.
 type prober struct {
@@ -16,11 +19,13 @@ type prober struct {
 	pending []uint64
 	// firstSentAt and sentAt are the times of the first and the last of those, and expiresAt that at which the last result ends.
 	firstSentAt, sentAt, expiresAt time.Duration
-	// lastPeer sent the first result since the links count as fast, or is this member.
+	// lastPeer sent the first prompt reply since the last slow result, or is this member.
 	// Every first probe asks it, so on fast links an honest one stays, and refutes the faulty ones for good.
 	lastPeer int
-	// isRecovering is true if the last result was below half of the estimate, and the links still count as slow.
-	isRecovering bool
+	// isDoubtful is true if the links count as slow, but that is unconfirmed, or the last result was below half of the estimate.
+	isDoubtful bool
+	// slowCount counts the results since the links count as slow.
+	slowCount int
 	// starts is indexed by peer, and has that peer's last short message.
 	starts []probeStart
 }
@@ -45,7 +50,7 @@ func (p *prober) requireResult() bool {
 // sendProbe asks lastPeer, or else a random one. A first suspicion pauses the sender, so it asks another too. The first reply decides.
 func (p *prober) sendProbe() {
 	member, nonce, peerCount := p.member, p.member.Random.Uint64(), 1
-	messages := []wire.Message{&wire.Probe{Nonce: nonce}, &wire.Probe{Nonce: nonce, IsPadded: true}}
+	messages := []wire.Message{&wire.Probe{Nonce: uint64(uint32(nonce))}, &wire.Probe{Nonce: nonce, IsPadded: true}}
 	if p.sentAt = member.Now.Counter; len(p.pending) == 0 {
 		if p.firstSentAt = p.sentAt; member.SpreadTime == 0 {
 			member.ProbingUntil = p.sentAt + member.Timing.AnswerWindow/4 + 4*member.Load.ProcessorDelay
@@ -71,7 +76,7 @@ func (p *prober) handleProbe(from int, probe *wire.Probe) {
 	now, start := p.member.Now.Counter, &p.starts[from]
 	if !probe.IsPadded {
 		*start = probeStart{nonce: probe.Nonce, receivedAt: now}
-	} else if start.nonce == probe.Nonce {
+	} else if uint32(start.nonce) == uint32(probe.Nonce) {
 		p.member.Send(from, &wire.ProbeReply{Nonce: probe.Nonce, Gap: max(0, now-start.receivedAt-p.getNoise())})
 	}
 }
@@ -94,17 +99,20 @@ func (p *prober) handleReply(from int, reply *wire.ProbeReply) {
 	// A busy peer can handle both messages at once, so one result only halves an earlier one.
 	isFarBelow := local.SpreadCopyCount*transferTime < member.SpreadTime/2
 	member.SpreadTime = min(max(local.SpreadCopyCount*transferTime, member.SpreadTime/2), member.Roster.Limits.BlockLifetime)
-	if member.SpreadTime <= threshold {
-		member.SpreadTime = 0
+	// Any peer can feign a slow link by waiting, but none can reply before it has the padding.
+	replyTime := member.Now.Counter - p.sentAt - 2*member.Distance - p.getNoise()
+	isPrompt := reply.Nonce == p.pending[len(p.pending)-1] && local.SpreadCopyCount*replyTime <= member.Timing.MinSpreadTime/2
+	if p.slowCount++; member.SpreadTime <= threshold || isPrompt && p.slowCount <= confirmationCount {
+		member.SpreadTime, p.slowCount = 0, 0
 	}
-	if member.ProbingUntil = 0; member.SpreadTime > 0 {
+	if member.ProbingUntil = 0; member.SpreadTime > 0 && !isPrompt {
 		p.lastPeer = member.Self
 	} else if !member.IsReachablePeer(p.lastPeer) || len(p.pending) > 1 {
 		p.lastPeer = from
 	}
 	p.pending, p.expiresAt = nil, member.Now.Counter+max(member.SpreadTime, 4*member.Timing.MinTimeout)
 	// Shards leave at the estimated rate, so the cycles cannot show that the links are fast again. Further results must.
-	if p.isRecovering = isFarBelow && member.SpreadTime > 0; p.isRecovering {
+	if p.isDoubtful = member.SpreadTime > 0 && (isFarBelow || p.slowCount < confirmationCount); p.isDoubtful {
 		p.expiresAt = member.Now.Counter + member.Timing.MinTimeout
 	}
 }

@@ -49,19 +49,21 @@ type probeHistory struct {
 	isDelayed, isDeceived bool
 }
 
-// recordProbe reports whether to delay the reply. A member that has accepted a slow result asks only one peer, a second later or more.
+// recordProbe reports whether to delay the reply. A member that has accepted a slow result asks only one peer.
 func (h *probeHistory) recordProbe(nonce uint64) (isDelayed bool) {
 	if nonce == h.nonce {
 		h.isDeceived = h.isDelayed
 		return h.isDelayed
 	}
-	h.isDeceived = h.isDeceived && time.Since(h.sentAt) >= time.Second
+	// A member on fast links probes at most every 240 ms, and one with a confirmed result after over a second.
+	age := time.Since(h.sentAt)
+	h.isDeceived = h.isDeceived && (age < 240*time.Millisecond || age >= time.Second)
 	h.isDelayed = h.isDeceived || !h.isDelayed && h.nonce != 0
 	h.nonce, h.sentAt = nonce, time.Now()
 	return h.isDelayed
 }
 
-// falsifyProbeReplies answers one probe before its padding arrives, so that the prober asks this member again. It answers
+// falsifyProbeReplies answers one probe ahead of the node, so that the prober asks this member again. It answers
 // the next just before that would be repeated. If the prober's other peer is faulty too, the links count as slow.
 func falsifyProbeReplies(m *member) {
 	const replyDelay = 90 * time.Millisecond
@@ -79,7 +81,7 @@ func falsifyProbeReplies(m *member) {
 		return data[0] != kindSharedProbe
 	})
 	filterReceived(m, func(peer int, probe *wire.Probe) bool {
-		if isHonest := slices.Contains(m.honest, peer); !isHonest || probe.IsPadded {
+		if isHonest := slices.Contains(m.honest, peer); !isHonest || !probe.IsPadded {
 			return !isHonest
 		}
 		if recordProbe(peer, probe.Nonce) {
