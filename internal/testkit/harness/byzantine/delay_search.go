@@ -16,7 +16,8 @@ const kindSharedDelay, sharedDelaySize = 0xff, 10
 // stallPeriod is the time between two stalls of delayPeriodically. The delay of delayWithinLimits is that for a cycle of unitCycle.
 const stallPeriod, unitCycle = 400 * time.Millisecond, 100 * time.Millisecond
 
-// delayRange bounds a search, which never resumes below initial, so idle members must tolerate that. Members share their results if they have the same id.
+// delayRange bounds a search, which never resumes below initial, so idle members must tolerate that.
+// Members share their results if they have the same id.
 type delayRange struct {
 	id               byte
 	initial, maximum time.Duration
@@ -71,11 +72,12 @@ func (s *delaySearch) handleRequest(peer int, term *wire.Term) {
 	}
 	isWithdrawn := term.Requested < s.requested[peer]
 	s.requested[peer] = term.Requested
-	if isWithdrawn {
+	switch {
+	case isWithdrawn:
 		s.requestCount = max(0, s.requestCount-1)
-	} else if !s.draws.isRelay() {
+	case !s.draws.isRelay():
 		s.finishTerm()
-	} else if term.Requested > s.draws.getTerm() { // The requests that started this term were about another relay.
+	case term.Requested > s.draws.getTerm(): // The requests that started this term were about another relay.
 		s.requestCount++
 		s.delay -= s.delay / time.Duration(1+election.ComputeComplaintThreshold(s.roster))
 	}
