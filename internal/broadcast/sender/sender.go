@@ -168,6 +168,7 @@ func (s *Sender) AskWitnesses() []evidence.Entry { return s.submitter.askWitness
 func (s *Sender) HandleBlock(relay int) {
 	if relay == s.submitter.relay {
 		s.submitter.submitProposals(false)
+		s.submitter.replaceWitnesses()
 		s.submitter.startHolding()
 	}
 }

@@ -20,6 +20,8 @@ const (
 	selfRelayLifetimeCount = 5
 	// steadyWitnessCount is the number of random peers that get each submission for some time after a late one.
 	steadyWitnessCount = 2
+	// witnessByteTime is the time for each byte after which other witnesses may get the same entries.
+	witnessByteTime = 250 * time.Nanosecond
 )
 
 // submitter hands the outstanding entries to the group's relay, and repeats them while there is no progress. If the
@@ -37,8 +39,8 @@ type submitter struct {
 	attemptCount int
 	attemptedAt  time.Duration
 	// Until witnessedUntil, witnesses get each submission. That time quadruples with omissionCount, which counts the reports of this term.
-	witnessedUntil time.Duration
-	omissionCount  int
+	witnessedUntil, nextWitnessesAt time.Duration
+	omissionCount                   int
 	// nextLinksAt is when a relay's next request for links is answered.
 	nextLinksAt time.Duration
 	retryCount  uint64
@@ -52,7 +54,8 @@ func (s *submitter) recordProgress() { s.attemptCount, s.attemptedAt = 0, s.memb
 
 // recordEcho follows the first echo certificate of a proposal.
 func (s *submitter) recordEcho(relay int) {
-	if s.recordProgress(); relay == s.relay {
+	s.recordProgress()
+	if s.nextWitnessesAt = 0; relay == s.relay {
 		s.ports.Election.WithdrawOmission()
 	}
 }
@@ -98,16 +101,36 @@ func (s *submitter) submitProposals(attachesLocks bool) {
 		s.ports.Relay.HandleSubmit(s.member.Self, &wire.Submit{Entries: entries, Locks: locks})
 	case s.relay != local.NoMember:
 		s.member.Send(s.relay, &wire.Submit{Entries: entries, Locks: locks})
-		if s.member.Now.Counter < s.witnessedUntil && s.member.SpreadTime == 0 && len(entries) > 0 {
-			s.member.SendToRandomPeers(steadyWitnessCount, &wire.Submit{Entries: s.listOldestEntries()})
+		if len(entries) > 0 && s.isWitnessed() {
+			s.member.SendToRandomPeers(steadyWitnessCount, &wire.Submit{Entries: listOldestEntries(s.pipeline.proposals)})
 		}
 	}
 }
 
-// listOldestEntries returns the first undelivered entry, and those that follow while all are below chain.BulkBatchSize.
-func (s *submitter) listOldestEntries() (entries []evidence.Entry) {
+func (s *submitter) isWitnessed() bool {
+	return s.member.Now.Counter < s.witnessedUntil && s.member.SpreadTime == 0 && !s.isRelayingItself
+}
+
+// replaceWitnesses follows each block of the relay. While an entry is overdue, other witnesses get it, since the last ones may be faulty,
+// or the relay may ignore them. A sender whose window is full has no further submission with which to do that.
+func (s *submitter) replaceWitnesses() {
+	const overdueCycleCount = 3
+	member, now := s.member, s.member.Now.Counter
+	index := slices.IndexFunc(s.pipeline.proposals, func(pending *proposal) bool { return !pending.wasLocked })
+	if index < 0 || !s.isWitnessed() || now-s.pipeline.proposals[index].proposedAt < overdueCycleCount*member.CycleTime {
+		return
+	}
+	if s.witnessedUntil = max(s.witnessedUntil, now+member.Timing.AnswerWindow/2); now >= s.nextWitnessesAt {
+		entries := listOldestEntries(s.pipeline.proposals[index:])
+		member.SendToRandomPeers(steadyWitnessCount, &wire.Submit{Entries: entries})
+		s.nextWitnessesAt = now + time.Duration(chain.SumEntrySizes(entries))*witnessByteTime
+	}
+}
+
+// listOldestEntries returns the entry of the first of proposals, and those that follow while all are below chain.BulkBatchSize.
+func listOldestEntries(proposals []*proposal) (entries []evidence.Entry) {
 	var size int64
-	for _, pending := range s.pipeline.proposals {
+	for _, pending := range proposals {
 		if size += chain.GetPayloadSize(pending.subject); size >= chain.BulkBatchSize && len(entries) > 0 {
 			break
 		}
@@ -119,7 +142,7 @@ func (s *submitter) listOldestEntries() (entries []evidence.Entry) {
 // askWitnesses submits the oldest entries to all peers, and returns them. A relay that serves this member only
 // then would delay every batch, so random witnesses get the next ones too, and each complains if its batch is late.
 func (s *submitter) askWitnesses() []evidence.Entry {
-	entries := s.listOldestEntries()
+	entries := listOldestEntries(s.pipeline.proposals)
 	if len(entries) == 0 || s.isRelayingItself {
 		return nil
 	}
