@@ -26,4 +26,8 @@ Until `f+1` peers have reported slow links, fast ones can give the same replies.
 Now the peer of the first fast result stays until a slow one, so an honest one stays for good. Asking it during the recovery too
 shortened the episodes to 1.0 s on average, but would let one liar end the mode on slow links, so that was undone.
 
+**A relay can cause the probes.** With `starve-victims` at 61 nodes, 15 of 20 victims counted their links as slow within 8 s, and a quarter of the load got 429. A liar answered before the padding arrived,
+and so became the peer that every first probe asks. The nonce now follows the padding, so a prompt reply is a proof, which a liar on slow links cannot give. That removes the objection above:
+such a reply ends a mode with fewer than four results, and its peer is asked again. A run of the same behavior then had 8 slow results in place of 185. A confirmed mode lasts 0.66 s on average, and 7.6 s in the worst of 2,000 episodes.
+
 **Test.** `TestFalseProbeRepliesDoNotProlongSlowLinks` in `internal/broadcast/election`, expected to fail.
