@@ -73,7 +73,7 @@ func TestRecoveryWaitsForASlowAdoptionOfAClosedEpoch(t *testing.T) {
 	isFailing, _ := failArchiveReads(slow)
 	c.startRestoredNodes()
 	c.waitUntil("the seal", func() bool { return slow.driver.isSealed.Load() })
-	time.Sleep(3 * c.Roster.Limits.BlockLifetime) // Three ballots would decide a recovery.
+	time.Sleep(3 * c.Limits.BlockLifetime) // Three ballots would decide a recovery.
 	isFailing.Store(false)
 	c.requireLosses(c.hosts, 5)
 }
@@ -151,14 +151,14 @@ func TestRestoredGroupKeepsTheFilesThatAreNewerThanEveryBackup(t *testing.T) {
 }
 
 // closeFirstEpoch gives the stopped nodes a roster of epoch 2, whose closing has last as the head of member 0.
-func (c *cluster) closeFirstEpoch(last evidence.Delivery) {
+func (c *cluster) closeFirstEpoch(last evidence.Delivery, renewedNames ...string) {
 	first := testroster.Epoch{Group: c.Group, File: c.NewRosterFile()}
 	heads := first.GetStartHeads()
 	heads[0] = last.GetHead()
-	adopted := first.Adopt(first.NewSuccessor(nil, nil), heads, evidence.Time(time.Now().Add(-time.Minute).UnixNano())).File
-	adopted.Addresses = c.hosts[0].settings.PeerAddresses
-	for _, host := range c.hosts {
-		host.settings.RosterFile, host.settings.Roster = adopted, adopted.Roster
+	second := first.Adopt(first.NewSuccessor(nil, renewedNames), heads, evidence.Time(time.Now().Add(-time.Minute).UnixNano()))
+	second.File.Addresses = c.hosts[0].settings.PeerAddresses
+	for member, host := range c.hosts {
+		host.settings.RosterFile, host.settings.Roster, host.settings.NodeKey = second.File, second.Roster, second.NodeKeys[member]
 	}
 }
 

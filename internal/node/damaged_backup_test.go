@@ -8,6 +8,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/hillcrest-clearing/quorate/evidence"
+	"github.com/hillcrest-clearing/quorate/internal/store"
 )
 
 // storeDamagedLinks gives the stopped node of h links, and damages the bulletins with damagedIDs.
@@ -119,4 +120,20 @@ func TestGroupContinuesFromANewestBackupWithADamagedHead(t *testing.T) {
 	if results := c.publishBulletins(c.hosts[0], "bulletin-28", "bulletin-30"); results[0].Sequence != 28 || results[1].Sequence <= 30 {
 		t.Errorf("results are %+v, expected sequence 28 and a new one", results)
 	}
+}
+
+// No member has delivered an intact copy, so member 3 lowers its head, and then merges the lock.
+func TestRestoredGroupKeepsADamagedHeadThatAnotherBackupHasLocked(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 4)
+	heads, now := make([]evidence.Head, len(c.hosts)), evidence.Time(time.Now().Add(-time.Hour).UnixNano())
+	links := c.Deliver(heads, now, c.SignOpening(0, 1, heads[0]))
+	last, err := c.BuildLink(heads[0], c.SignBatch(0, heads[0], now, buildContents("locked")...), now)
+	c.requireNoError(err)
+	c.storeDamagedLinks(c.hosts[3], append(links, evidence.Delivery{Link: last, Certificate: c.Confirm(now, last.Ready)}), "locked")
+	locks := store.Locks{Certified: []evidence.Delivery{{Link: last, Certificate: c.Certify(now, last.Ready)}}}
+	c.startWithWrite(c.hosts[2], store.Write{Deliveries: links, Locks: locks})
+	c.hosts[2].stop()
+	c.startRestoredNodes()
+	c.requireLosses(c.hosts, 1)
 }

@@ -60,6 +60,12 @@ func (f *adoptedFile) readLinks(ctx context.Context, a *archive) (writeError err
 		}
 		return ctx.Err()
 	})
+	if f.invalidity == nil && len(f.runs) > 1 { // The one goroutine that merges the index is slower than the readers of the files.
+		var merged *index.Run
+		if merged, writeError = a.runFiles.MergeRuns(ctx, f.runs); writeError == nil {
+			f.runs, writeError = []*index.Run{merged}, a.runFiles.DeleteRuns(f.runs...)
+		}
+	}
 	verification.Wait()
 	f.invalidity = cmp.Or(evidenceError, f.invalidity)
 	return writeError

@@ -18,8 +18,8 @@ import (
 // link is the sum of all heights before it, so a file fits wherever its links extend the heads, whichever store has written it.
 // The store takes the file's order, derives the rows and the index, and refers to the file instead of writing another.
 
-// maxAdoptedFileCount bounds the files that are verified at once, each with about 15 MB of memory and two cores.
-const maxAdoptedFileCount = 6
+// maxAdoptedFileCount bounds the files that are verified at once, each with about 25 MB of memory and two cores.
+const maxAdoptedFileCount = 5
 
 // Adoption is the parameters of AdoptFiles.
 type Adoption struct {
@@ -154,6 +154,7 @@ func (d *adopter) refuseFile(file periodfile.File, cause error) error {
 // adoptFiles adds candidates[0], which starts at the link count, and the files that continue it, up to one that it refuses.
 func (d *adopter) adoptFiles(ctx context.Context, candidates []periodfile.File) error {
 	s, a := d.store, d.writer.archive
+	d.writer.waitForMerges(ctx, func() bool { return s.writer.Load() == d.writer })
 	s.retention.fileMutex.Lock()
 	defer s.retention.fileMutex.Unlock()
 	s.pauseCommits()

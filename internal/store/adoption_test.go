@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"crypto/sha256"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -187,7 +188,8 @@ func TestStoreImportsTheFilesAboveAMissingOne(t *testing.T) {
 			t.Fatalf("seed %d: the store has %d rows, expected %d", seed, count, len(f.model.deliveries))
 		}
 		waitUntil(t, "the repair of the holes", func() bool {
-			return store.Repair(f.model.deliveries) == nil && store.ArchivePeriods(t.Context(), f.now, failFetch) == nil && store.HasAllLinks()
+			return errors.Join(store.Repair(f.model.deliveries), store.ArchivePeriods(t.Context(), f.now, failFetch)) == nil &&
+				store.HasAllLinks()
 		})
 		f.requireHistory(f.fs, store)
 	}

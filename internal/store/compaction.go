@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/hillcrest-clearing/quorate/internal/store/index"
+	"github.com/hillcrest-clearing/quorate/internal/wait"
 )
 
 // runCompactions merges runs, rebuilds a damaged index, and continues the migration. No other goroutine removes runs.
@@ -23,6 +24,7 @@ func (w *writer) runCompactions(ctx context.Context) {
 		}
 		// A failure here does not stop commits.
 		err := w.compactIndex(ctx)
+		w.hasMergeFailed.Store(err != nil)
 		if !w.archive.damage.isIndexDamaged.Load() {
 			err = errors.Join(err, w.continueMigration(ctx), w.updateSearchIndex(ctx))
 		}
@@ -62,6 +64,17 @@ func (w *writer) mergeNewestRuns(ctx context.Context) error {
 		return err
 	}
 	return w.installRuns(runChange{start: start, replaced: runs[start:], created: []*index.Run{merged}, hasUnindexed: hasUnindexed})
+}
+
+// waitForMerges returns once the runs are few, no merge can reduce them, or a recovery has replaced w.
+// Each run takes memory and a file descriptor.
+func (w *writer) waitForMerges(ctx context.Context, isCurrent func() bool) {
+	const maxRunCount, pollInterval = 32, 50 * time.Millisecond
+	wait.ForCondition(ctx, pollInterval, func() bool {
+		runs, _ := w.archive.getRuns()
+		return len(runs) <= maxRunCount || index.FindMergeStart(runs) == len(runs)-1 ||
+			w.hasMergeFailed.Load() || w.getFailure() != nil || !isCurrent()
+	})
 }
 
 // installRuns applies change durably, and deletes the replaced runs.

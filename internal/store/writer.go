@@ -30,6 +30,8 @@ type writer struct {
 	readyLocks []*evidence.Link
 	// isIndexFull is true from an append that fills the memtable until the next rotation of the log.
 	isIndexFull atomic.Bool
+	// hasMergeFailed is true while runCompactions repeats a failed step.
+	hasMergeFailed atomic.Bool
 
 	// manifestMutex serializes checkpoints, and guards manifest.
 	manifestMutex sync.Mutex
