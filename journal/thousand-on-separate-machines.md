@@ -17,5 +17,46 @@ One run of 15 s **failed**: p50 6.8 s, and 9% got 429. Two members on the machin
 
 ## Second cluster
 
-Question: where does a block's time go, and do overlapping blocks or a narrower tree end the backlog? It depends on the tunnels, which no simulation here has. Plan: 8 members on each of 125 machines
-of 6 cores, with a trace of each block at the relay, and counts of messages by kind.
+Question: where does a block's time go, and do overlapping blocks or a narrower tree end the backlog? It depends on the tunnels, which no simulation here has.
+
+125 virtual machines of 6 cores, with a trace of each block at the relay, and counts of messages by kind. Under load the median machine lost about 10% of its time to other tenants, a tenth of them over 35%, and the worst 55 to 74%.
+Which ones did changed between runs. Runs on fewer machines omit those that had lost most. Each row is one run at 3,000 bulletins/s, with the changes of the rows above. No checked run had a wrong record or time.
+
+| Run | Machines | Change | Result |
+| --- | --- | --- | --- |
+| 10 s | 125 | | 44% accepted. Cycles of 410 to 580 ms, a change of relay after 6 s, and then a stall of 38 s. |
+| 12 s | 125 | Predictions without the width of time, a stamp window of 200 ms, drawn finishers | **Passed**, with no refusal or change. Cycles of 160 to 210 ms. Publishes took 699 / 1,783 ms at p50 / p99, but the slowest member 7.2 / 9.6 s. |
+| 12 s | 68 | Up to three blocks in flight; not kept | 38% accepted. With 15 members on a machine, this does not show the effect of the overlap alone. |
+| 60 s | 125 | A stall limit of 2 s, a cap on the prediction | 83% accepted. Cycles of 180 to 320 ms for 36 s, then three changes. The first came a minute into the term, when a challenge is due. Members on a machine with 74% steal time fell behind for good. |
+| 60 s | 100 | A challenge needs a greater gain | No change of relay, and 1 missed stamp in 366 blocks. A cycle took 139 ms in the median, and 496 at p99. **Its answers and latencies are unchecked:** the cluster was released before the check had ended. |
+| 60 s, 333 mixed liars | 100 | | 0.7% accepted, 6 changes of relay. |
+| 60 s, ten machines lose power for about 20 s, and one is then cut off for 9 s | 100 | | 82% accepted, with 2 changes of relay around the cut. The 110 members had not caught up 40 s after the load. |
+
+**The guess of the first run was wrong.** A block of 1 MB reached the median voter in 150 to 260 ms, and tunnels carried up to 400 MB/s. So no other tree was tried. These were the causes:
+
+- **Voters waited for the stamp.** Trusted time is 100 to 400 ms wide here, against 25 to 40 ms at 301 members, and a stated arrival includes that. The samples of the start, when it was widest, set the next 32 rounds:
+  560 ms were predicted where 190 were needed. The relay's longest recent wait for a processor was added on top, for half a minute after a spike.
+- **A change of relay costs seconds.** Complaints and requests are over a million messages, and the senders then submit about 100 MB of entries and locks to the new relay. Its first blocks took 1 to 4 s, so it was often replaced too.
+- **Every member became a finisher.** With locks of hundreds of senders, the first of each member's timers expired at once: 357 members sent their own certificates to all, 9.5 GB in 5 s.
+- **At a start, the first term began once `f+1` members could vote.** Its first block got no quorum, and senders relayed for themselves for the next 50 s.
+
+**What still limits it:**
+
+- A delivery needs the end of the stamp, so the width of time and the predicted arrival, and about three further cycles of waiting. At a width of 110 ms that is over 600 ms, by calculation. Narrower time rounds come first.
+- Latency counts the slowest of 1,000 members, and a member that gets a third of its machine's time does not keep up.
+- Once most members lag by 10 s, the direct polls and surveys are 1 to 2 million requests in 5 s, and keep them lagging.
+- The liars offered 6 to 8 GB/s of floods, of which the median machine received 30 to 50 MB/s. A faulty relay's direct blocks took over a second, and each change cost as above.
+- After the power loss, lock replies grew to 2.6 GB in 5 s, and backfill messages to 140,000 a second. Why those rejoins did not end was not traced.
+
+## The cost of one bulletin
+
+At 3,000 bulletins/s with a mean body of about 610 bytes, summed over all members. Processor time is that of the nodes, on different hardware in each column.
+
+| | 63 members, separate machines | 301, one machine | 1,000, separate machines, the run of 12 s |
+| --- | --- | --- | --- |
+| Messages, of which several can share a packet | 22 | 20 | 44 |
+| Bytes | 64 kB | 262 kB | 1,041 kB |
+| Processor time | 8 ms | 11 ms, saturated | 58 ms, with steal time |
+| Votes in a proof's certificate, by calculation | 3.5 kB | 17 kB | 55 kB |
+
+In the steady minute at 1,000, 17.5 of 39 messages were the freeze checks of time requests, 9 were backfill messages, and 6.5 were envelopes and replies.

@@ -44,6 +44,8 @@ Profiles of 5 s on a shared virtual machine with 32 cores of an AMD EPYC, so onl
 | A collected poll, sampled freeze checks, bundles, blocks of up to 2 MiB | 73% of 2,000/s | 7 of the first 14 blocks missed their stamps, and were sent again. The profile is flat: checks of signatures and payloads 10%, sockets and TLS 15%, the store 11%, streams 9%, Go's scheduler 8%, time rounds 6%, garbage collection 5%, decoding 4%, the engine 7%. |
 | Blocks sized by their links, and stamps predicted from the size | All of 3,000/s, with a p99 of 8.4 s | Other jobs had over a quarter of the machine. Page faults 8%, half of them from the growth of the archive's buffer. The disk wrote 920 MB/s. |
 
+On an idle machine without IFMA, the p99 at 3,000/s was 16.8 s, and 9.2 s with a tree of three levels and a first log of 4 MiB. That variant ran second in both comparisons, on a fresh machine, so it was not kept.
+
 Wrong guesses:
 
 - **That the senders' signatures matter.** They are about 3%, so a certificate that stands in for them would gain no more, and none was built.

@@ -50,6 +50,25 @@ func TestFinisherSpreadsAndConfirmsAStalledLinkWithBackoff(t *testing.T) {
 	roletest.RequireElements(t, "pushed links", push.Message.Locks, f.certified[roletest.Sender]...)
 }
 
+// With a timer for each sender, every member would make an attempt soon after the first delay.
+func TestLargeGroupMakesAboutOneAttemptInEachTimeout(t *testing.T) {
+	const memberCount, expectedCount = 101, 10
+	f := newTestedFinisher(t, memberCount)
+	for sender := range memberCount {
+		f.addCertifiedLink(sender)
+	}
+	f.RunTicks(expectedCount*memberCount*f.Member.RelayTimeout, f.Tick)
+	roletest.RequireBetween(t, "attempt count", f.countAttempts(), 1, 2*expectedCount)
+	roletest.RequireEqual(t, "count of confirmations", len(f.confirmed), f.countAttempts()*memberCount)
+}
+
+func (f *testedFinisher) countAttempts() (count int) {
+	for _, timer := range f.timers {
+		count += timer.attemptCount
+	}
+	return count
+}
+
 func TestFinisherPushesLinksWithEveryAttemptButTheFirst(t *testing.T) {
 	f := newTestedFinisher(t, 4)
 	f.addCertifiedLink(roletest.Sender)

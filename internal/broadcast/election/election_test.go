@@ -452,6 +452,16 @@ func TestOnlyARelayThatMayBeBeatenGetsAChallenger(t *testing.T) {
 	}
 }
 
+func TestLargeGroupKeepsItsRelayUnlessAChangeIsWorthItsCost(t *testing.T) {
+	const cycle = 125 * time.Millisecond
+	e := startElectionOfSize(t, 1000)
+	e.runCycles(int(maxTermLength/cycle)+100, cycle)
+	e.runCycles(1, time.Second)
+	e.requireRequest(false)
+	e.runCycles(1, 3*time.Second)
+	e.requireRequest(true)
+}
+
 func TestSlowLinksExcuseTheRelayUntilTheyRecover(t *testing.T) {
 	e := startElection(t)
 	e.transferTime = 50 * time.Millisecond

@@ -92,6 +92,23 @@ func TestRoundsIncreaseAndStayWithinTheVotingTime(t *testing.T) {
 	roletest.RequireElements(t, "next rounds", []evidence.Time{predictor.getEarliestRound(), predictor.chooseRound(1)}, round+1, round+1)
 }
 
+func TestPredictionFollowsTheWidthOfTrustedTimeAtOnce(t *testing.T) {
+	const delay, width = 10 * time.Millisecond, 300 * time.Millisecond
+	f := roletest.New(t, 4)
+	predictor := arrivalPredictor{member: f.Member}
+	for range arrivalSampleCount {
+		f.AdvanceTime(time.Second)
+		f.Member.Now.Time.Latest = f.GetTime().Add(width)
+		predictor.recordBlock(&wire.Block{}, 1)
+		latests := predictor.recent[len(predictor.recent)-1].latests
+		copy(latests, slices.Repeat([]evidence.Time{f.GetTime().Add(width + delay)}, len(latests)))
+	}
+	getStampDelay := func() time.Duration { return time.Duration(predictor.chooseRound(1)-f.GetTime()) + f.Limits.StampWindow }
+	roletest.RequireBetween(t, "end of the stamp", getStampDelay(), width+delay, width+delay+f.Limits.StampWindow)
+	f.AdvanceTime(time.Second)
+	roletest.RequireBetween(t, "end of the stamp with a narrow time", getStampDelay(), delay, delay+f.Limits.StampWindow)
+}
+
 func TestLargerBlockGetsALaterStamp(t *testing.T) {
 	const delay = 10 * time.Millisecond
 	r := startRelay(t, 4)
