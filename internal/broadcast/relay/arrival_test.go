@@ -103,7 +103,9 @@ func TestPredictionFollowsTheWidthOfTrustedTimeAtOnce(t *testing.T) {
 		latests := predictor.recent[len(predictor.recent)-1].latests
 		copy(latests, slices.Repeat([]evidence.Time{f.GetTime().Add(width + delay)}, len(latests)))
 	}
-	getStampDelay := func() time.Duration { return time.Duration(predictor.chooseRound(1)-f.GetTime()) + f.Limits.StampWindow }
+	getStampDelay := func() time.Duration {
+		return time.Duration(predictor.chooseRound(1)-f.GetTime()) + f.Limits.StampWindow
+	}
 	roletest.RequireBetween(t, "end of the stamp", getStampDelay(), width+delay, width+delay+f.Limits.StampWindow)
 	f.AdvanceTime(time.Second)
 	roletest.RequireBetween(t, "end of the stamp with a narrow time", getStampDelay(), delay, delay+f.Limits.StampWindow)
