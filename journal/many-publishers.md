@@ -23,3 +23,8 @@ Not built:
 A detached connection costs new buffers and a new stack for each request, so up to 1,024 connections stay attached. With 2,000 attached, time probes waited 80 ms.
 A first version took a chunked response for complete, and the pipelining test found that. TLS keeps its own buffers for each connection, which were not measured.
 Accepted batches of 50 still wait 3 to 4 s for their turn: that is 8,000 of them at this rate.
+
+## Turns for every connection on a starved host
+
+On 4 cores, the busiest senders of 61 lose their time. `5ddc26ec` let one request begin in each pass of the run queue while timers were over 20 ms late. A first pair of runs of `four-cores` had 0 against 2,141 refusals of time.
+Three pairs in turn on a separate machine had 162, 1,312 and 1,011 against 15,532, 0 and 29, and `eight-cores` was no better. The host's steal time explained more than the change, so it was reverted.

@@ -5,7 +5,6 @@ import (
 	"crypto/tls"
 	"net"
 	"net/http"
-	"runtime"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -34,8 +33,6 @@ type connection struct {
 	isAuthenticated     bool
 	// hasReadBody is true once the handler of the current request has read its body to the end.
 	hasReadBody bool
-	// waitForTurn is nil once a request has begun.
-	waitForTurn func()
 	header      headerLimiter
 }
 
@@ -65,10 +62,9 @@ func (s *Server) recordConnectionState(accepted net.Conn, state http.ConnState) 
 	switch c := unwrapConnection(accepted); state {
 	case http.StateActive:
 		c.endWait()
-		c.header, c.hasReadBody, c.waitForTurn = headerLimiter{}, false, nil
+		c.header, c.hasReadBody = headerLimiter{}, false
 	case http.StateNew, http.StateIdle:
 		c.beginWait()
-		c.waitForTurn = s.waitForTurn
 		c.header = headerLimiter{stream: accepted, computeLimit: s.computeHeaderLimit, limit: baseHeaderSize}
 	default:
 	}
@@ -86,27 +82,7 @@ func (c *connection) markAuthenticated() {
 	}
 }
 
-func (c *connection) Read(buffer []byte) (int, error) {
-	size, err := c.header.readSocket(c.raw, buffer)
-	if waitForTurn := c.waitForTurn; size > 0 && waitForTurn != nil {
-		c.waitForTurn = nil
-		waitingSince := c.waitingSince.Swap(0)
-		waitForTurn()
-		c.waitingSince.Store(waitingSince)
-	}
-	return size, err
-}
-
-// waitForTurn lets one request begin in each pass of the run queue, while the node waits long for its processors.
-// Otherwise its timers, votes and time rounds would wait behind all requests that have arrived meanwhile.
-func (s *Server) waitForTurn() {
-	const starvedProcessorDelay = 20 * time.Millisecond
-	if s.follower == nil && s.getBackend().GetTimekeeper().GetProcessorDelay() > starvedProcessorDelay {
-		s.turnMutex.Lock()
-		defer s.turnMutex.Unlock()
-		runtime.Gosched()
-	}
-}
+func (c *connection) Read(buffer []byte) (int, error) { return c.header.readSocket(c.raw, buffer) }
 
 func (c *connection) Write(data []byte) (writtenSize int, err error) {
 	defer c.waitingSince.Store(c.waitingSince.Load()) // "100 Continue" is written during the wait for a body.

@@ -107,7 +107,6 @@ type Server struct {
 	decoders *pool
 	// responses bounds the memory of the large records and proofs that wait for their clients.
 	responses *pool
-	turnMutex sync.Mutex
 	lines     lineCache
 	ends      endCache
 }

@@ -210,9 +210,6 @@ func (k *Keeper) getExcessProcessorDelay() time.Duration {
 	return max(0, time.Duration(k.processorDelay.Load())-idleProcessorDelay)
 }
 
-// GetProcessorDelay returns the value of SetProcessorDelay.
-func (k *Keeper) GetProcessorDelay() time.Duration { return time.Duration(k.processorDelay.Load()) }
-
 // SetProcessorDelay records how long this node has recently waited for a processor. It takes no lock.
 func (k *Keeper) SetProcessorDelay(delay time.Duration) { k.processorDelay.Store(int64(delay)) }
 
