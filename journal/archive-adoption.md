@@ -40,7 +40,8 @@ A recovery declares lost what every member lists as missing, and the lists ignor
 | Files above a lost one, or newer than `data_dir` | They did not fit, and were ignored. | Their links are committed like a peer's, across holes. Adopting them would need the order of the hole's links. |
 | The last file ends inside a run | No peer accepted that head, and the recovery never began. | It counts as damaged. Committing the file's further links was a wrong guess: they have no payload. |
 
-Only peers can prove the links of an epoch with too many retired keys, so an archive alone does not restore that.
+The links of an epoch with too many retired keys first needed a peer's trace, which no peer of a restored group has. `combined.toml` found three intact archives given up, after two replaced keys of four.
+The store now follows the predecessor digests through its own files, from the closing's heads, and imports those that they reach. That reads each file once more. Below a lost file, nothing proves such links.
 Leaving the epochs under adoption out of the list needs no new field, but true losses then stay undeclared, and their senders' ids refused.
 
 ## Why the rows and the index still stay in `data_dir`

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"iter"
 	"maps"
 	"slices"
 
@@ -36,22 +37,34 @@ func (d *adopter) importFiles(ctx context.Context) (hasAdvanced bool, err error)
 	state.fileMutex.Lock() // The Retention would supersede the file that has the link count.
 	defer state.fileMutex.Unlock()
 	r := &fileImport{adopter: d, tips: slices.Clone(d.store.GetHeads())}
-	for first := start - start%d.store.tuning.periodGroupSize; ; {
-		files := slices.Concat(d.files.ListLaterFiles(first), d.files.ListSiblingFiles(first))
-		if len(files) == 0 {
-			return hasAdvanced, nil
+	for file := range d.iterateFiles(start - start%d.store.tuning.periodGroupSize) {
+		if _, isImported := state.importedFiles.Load(file); isImported || file.End <= start {
+			continue
 		}
-		slices.SortStableFunc(files, func(left, right periodfile.File) int { return cmp.Compare(left.First, right.First) })
-		first = d.files.ComputeGroupEnd(files[0].First)
-		for _, file := range files {
-			if _, isImported := state.importedFiles.Load(file); isImported || file.End <= start || file.First >= first {
-				continue
+		if err := r.importFile(ctx, file); err != nil {
+			return false, fmt.Errorf("import %s: %w", d.files.DescribeFile(file), err)
+		}
+		state.importedFiles.Store(file, struct{}{})
+		hasAdvanced = true
+	}
+	return hasAdvanced, nil
+}
+
+// iterateFiles yields the files of all stores of the epoch, in ascending order from the group that starts at first.
+func (d *adopter) iterateFiles(first uint64) iter.Seq[periodfile.File] {
+	return func(yield func(periodfile.File) bool) {
+		for {
+			files := slices.Concat(d.files.ListLaterFiles(first), d.files.ListSiblingFiles(first))
+			if len(files) == 0 {
+				return
 			}
-			if err := r.importFile(ctx, file); err != nil {
-				return false, fmt.Errorf("import %s: %w", d.files.DescribeFile(file), err)
+			slices.SortStableFunc(files, func(left, right periodfile.File) int { return cmp.Compare(left.First, right.First) })
+			first = d.files.ComputeGroupEnd(files[0].First)
+			for _, file := range files {
+				if file.First < first && !yield(file) {
+					return
+				}
 			}
-			state.importedFiles.Store(file, struct{}{})
-			hasAdvanced = true
 		}
 	}
 }
@@ -62,13 +75,13 @@ func (r *fileImport) importFile(ctx context.Context, file periodfile.File) (comm
 	if cause == nil {
 		cause = r.files.CheckFile(file, func(_ uint64, link evidence.Delivery) error {
 			if r.addLink(link); r.size >= r.store.tuning.maxBufferSize && link.Certificate != nil {
-				commitError = r.commitLinks(ctx)
+				commitError = r.commitLinks(ctx, file)
 			}
 			return commitError
 		})
 	}
 	if cause == nil {
-		commitError = r.commitLinks(ctx)
+		commitError = r.commitLinks(ctx, file)
 	}
 	switch cause = cmp.Or(commitError, cause); {
 	case cause == nil || ctx.Err() != nil:
@@ -104,7 +117,7 @@ func dropUncertifiedOf(links []evidence.Delivery, sender int) []evidence.Deliver
 }
 
 // commitLinks keeps the links that wait for a certificate.
-func (r *fileImport) commitLinks(ctx context.Context) error {
+func (r *fileImport) commitLinks(ctx context.Context, file periodfile.File) error {
 	certified, lastLinks := dropUncertified(r.links), map[int]evidence.Delivery{}
 	for _, link := range certified {
 		lastLinks[link.Ready.Sender] = link
@@ -112,8 +125,11 @@ func (r *fileImport) commitLinks(ctx context.Context) error {
 	if len(certified) == 0 {
 		return nil
 	} else if !r.IsOnBranch(ctx, slices.Collect(maps.Values(lastLinks))) {
-		return errNotOnBranch
-	} else if err := r.store.CommitAcrossHoles(certified, r.store.CrossesHole(certified)); err != nil { // It keeps the locks.
+		if isTraced, err := r.isTraced(ctx, file); !isTraced {
+			return cmp.Or(err, errNotOnBranch)
+		}
+	}
+	if err := r.store.CommitAcrossHoles(certified, r.store.CrossesHole(certified)); err != nil { // It keeps the locks.
 		return err
 	}
 	heads := r.store.GetHeads()

@@ -74,6 +74,8 @@ type retentionState struct {
 	// importedFiles has each periodfile.File that importFiles has read.
 	importedFiles     sync.Map
 	hasRefusedOwnFile atomic.Bool
+	// tracedFiles is nil, or the result of traceFiles. fileMutex guards it.
+	tracedFiles map[periodfile.File]bool
 	// fs is the file system of Directory.
 	fs *disk.TimeoutFS
 	// fileMutex keeps ReviewReleases from replacing a file while ArchivePeriods checks or writes files.
