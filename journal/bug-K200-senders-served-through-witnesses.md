@@ -37,4 +37,14 @@ Each made a witness complain in `TestFaultySenderHasNoHonestRelayBlamed`, and is
 - One that arrived late excluded the relay for longer than the relay kept the last one that the voter had reported.
 - A sender used up its budget of repetitions with obsolete entries, so the relay dropped the forwarded ones.
 
+## Real nodes
+
+61 nodes at 3,000/s, in single runs of 6 to 8 s on a shared virtual machine with 32 cores, where a run without faults had a p99 of 128.
+
+| Behavior | Result |
+| --- | --- |
+| `starve-victims`, before these fixes and that of [the probes](bug-F180-false-probe-replies.md) | 24% refused |
+| The same, after them | 4% and 11% refused. The first two seconds have a p99 of 3 to 5 s, which the simulation does not show. The cause is not known. |
+| `flood-relays`, before and after | 11 to 13 changes of relay, also of honest ones, and a p99 of 320 to 1,700. Not analyzed. |
+
 **Test.** `TestRelayThatServesSendersOnlyThroughSomeWitnessesStarvesNone` in `internal/testkit/sim` requires 400, and is expected to fail 1.5 times the usual p99.
