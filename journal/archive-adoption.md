@@ -20,7 +20,7 @@
 | Four files at once, within the node's four threads | 47 s | 286 MiB |
 | Eight files, each verified on all cores, without the thread limit | 30 s | 1,406 MiB |
 | Twelve files, each verified on one core, and no records built by the verifier | 15, 23 and 38 s | 764 MiB |
-| Six files, whose index entries are written in runs of a log checkpoint's size | 14 s | 176 MiB |
+| Five files, whose index entries are written in bounded runs, waiting for the merges | 18, 42 and 65 s | 178, 238 and 592 MiB |
 
 The first variant took 16 µs of processor time a bulletin: a fifth for signatures, a quarter for the bulletins' hashes and records, and a quarter for the index. Each file is decoded twice, by the verifier and for the index.
 The target of a million bulletins a second is not reached.

@@ -35,3 +35,12 @@ func TestRestoredGroupTakesNoArchiveThatRetiredKeysHaveSigned(t *testing.T) {
 	c.startRestoredNodes()
 	c.requireLosses(c.hosts, 29, evidence.SequenceRange{First: 1, Last: 29})
 }
+
+func TestRecoveryKeepsSkippedLinksOfAnEpochWithRetiredKeys(t *testing.T) {
+	t.Parallel()
+	c, links := newClusterWithGap(t)
+	c.archiveLinks(c.hosts[3], links[:28])
+	c.closeFirstEpoch(links[29], "node-1", "node-2")
+	c.startRestoredNodes()
+	c.requireLosses(c.hosts, 29)
+}

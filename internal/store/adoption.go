@@ -36,6 +36,8 @@ type Adoption struct {
 	AddProcessors func() (restore func())
 	// Fetch supplies the links between two files, if there are Ends. Otherwise the adoption ends at the first gap.
 	Fetch FetchFunc
+	// readEndDigest is nil, or returns the digest that Ends lacks for sender.
+	readEndDigest func(sender int) (evidence.Digest, error)
 }
 
 // adopter is one call of AdoptFiles.
@@ -55,6 +57,9 @@ func (s *Store) AdoptOlderFiles(ctx context.Context, adoption Adoption) (hasAdva
 	adoption.Ends = nil
 	for _, length := range older.parent.base.lengths {
 		adoption.Ends = append(adoption.Ends, evidence.Position{Height: length.Height})
+	}
+	adoption.readEndDigest = func(sender int) (evidence.Digest, error) {
+		return s.readSkippedDigest(sender, adoption.Ends[sender].Height)
 	}
 	isOnBranch := adoption.IsOnBranch
 	adoption.IsOnBranch = func(ctx context.Context, links []evidence.Delivery) bool {

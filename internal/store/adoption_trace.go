@@ -35,7 +35,13 @@ func (d *adopter) isTraced(ctx context.Context, file periodfile.File) (_ bool, e
 func (d *adopter) traceFiles(ctx context.Context) (map[periodfile.File]bool, error) {
 	var ends []chainEnd
 	var linkCount uint64
-	for _, end := range d.Ends {
+	for sender, end := range d.Ends {
+		if d.readEndDigest != nil && end.Height > 0 {
+			var err error
+			if end.Digest, err = d.readEndDigest(sender); isAccessError(err) { // After damage, no file with that sender matches.
+				return nil, err
+			}
+		}
 		ends, linkCount = append(ends, chainEnd{end.Height, end.Digest}), linkCount+end.Height
 	}
 	// provenEnds is keyed by the sum of the heights. Stores differ in their order, so one sum can have several vectors.
@@ -79,4 +85,17 @@ func (d *adopter) readChainEnds(ctx context.Context, file periodfile.File) (belo
 		return ctx.Err()
 	})
 	return below, lasts, err
+}
+
+// readSkippedDigest returns the digest of the link of sender at baseHeight, which the store has skipped.
+func (s *Store) readSkippedDigest(sender int, baseHeight uint64) (evidence.Digest, error) {
+	if head := s.GetHead(sender); head.Height == baseHeight {
+		return head.Digest, nil
+	}
+	scan := deliveryScan{spans: []chainSpan{{sender: sender, nextHeight: baseHeight + 1, lastHeight: baseHeight + 1}}}
+	successor, err := readArchive(s, scan.readNext)
+	if err != nil {
+		return evidence.Digest{}, err
+	}
+	return successor.Ready.Predecessor, nil
 }
