@@ -14,3 +14,7 @@ The loop that reports the service state samples `Load.ProcessorDelay`, its own l
 The threshold is the engine's tick interval, at which a member already counts itself busy. A commit gains two histogram observations, and reads no further clock.
 
 **Limits.** A link that is constantly slow looks like distance. A node of a large group has the delays only of the peers with which it exchanges pings.
+
+**Measured** with `quorate dev` on a shared 32-core host. Three of seven nodes were paused for 90 ms of each 100, and then for 900 ms of each 1,000.
+They reported processor delays of 78 and 751 ms, only they were named as slow, and the report had ended 16 s after the pauses.
+Groups of 7 and 61 nodes at about 1,000 bulletins/s reported no slowness, with processor delays near 1 ms.

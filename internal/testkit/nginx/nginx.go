@@ -12,6 +12,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"syscall"
 	"testing"
 	"time"
 
@@ -67,7 +68,7 @@ func StartProxy(t *testing.T, upstreamURL string) Proxy {
 		os.WriteFile(filepath.Join(directory, "nginx.conf"), fmt.Appendf(nil, configFormat, proxy.Address, upstreamURL), 0o600),
 	))
 	process := exec.CommandContext(t.Context(), "nginx", "-p", directory, "-c", "nginx.conf", "-e", "stderr")
-	process.Stderr = t.Output()
+	process.Stderr, process.SysProcAttr = t.Output(), &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL} // A panic runs no cleanup.
 	requireNoError(t, process.Start())
 	running, markExit := context.WithCancel(context.Background())
 	go func() { _ = process.Wait(); markExit() }()
