@@ -14,3 +14,21 @@ at which they take longer than `max_round_age`. The node must then refuse, and s
 
 **Other seeds.** `TestGroupKeepsTimeAndDeliversAfterADropInBandwidth` meets this bug for some seeds. Of the seeds 1 to 24, time lapsed for 6 with three phases and for 3 with two:
 in each run in which one uplink had over 1.05 MB of blocks to send at 1 MB/s, and in no other. The marked test still lost time in each run with another seed.
+
+## What else filled the uplinks
+
+Traces of the same test, at 61 members and 1 MB/s, showed four loads besides the block's first copies.
+
+| Load | Evidence | Change |
+| --- | --- | --- |
+| Repairs | Receipts are late after a drop, so the root wrote up to 22 further copies within 35 ms, and had a backlog of 3.2 s. One forwarder got 14 routes. | A repair adds at most 256 KiB to an uplink. Every member keeps the message, so the rest are references. |
+| Forwarded copies | A forwarder whose probe was still under way wrote 0.9 s of copies. | It omits them once the probe has taken as long as on slow links. |
+| Rounds | The blocked relay's anchor aged, 13 members took over at once, and each round then took 0.45 s in place of 0.25. | On slow links an anchor causes no takeover. |
+| Probes | The relay sent three behind its block, and two more into the round that it needed. | It repeats none behind the block. On slow links none starts while a round is overdue. |
+
+With these, the longest backlog of the seeds 0 to 39 was 1.5 s. Time still lapsed for 5 of them, for at most 0.3 s. Before, it lapsed for 3 of the seeds 0 to 19, for up to 1.1 s.
+So lapses are shorter, and hardly rarer: eight copies of 130 kB take 1.05 s, the next round 0.25 s, and a round may have only 1.33 s left.
+
+- **A limit of 128 KiB** left more repairs to faulty members. `TestPausedRelayCostsOneChangeAndAShortStall` then failed for 6 of 16 seeds, against 1 with 256 KiB and with no limit.
+- **Rounds at a quarter of `max_round_age`**, with the limit of 128 KiB and earlier omission, left 2 of 40 seeds. They cost a third more rounds on every network, so they were not taken.
+- **Not built: a priority queue in the transport.** Each copy has its own connection, and the kernel accepts all of it at once. **Nor stripes**, in which the root sends each child an eighth of a large block. They would remove the root's burst.

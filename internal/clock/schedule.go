@@ -127,6 +127,10 @@ func (n *Node) getTakeoverStart(now time.Duration) time.Duration {
 		return now
 	}
 	start := min(max(now, n.trusted.nonceAt+n.timing.takeoverAge), n.getLeapCheckStart(now))
+	if n.getTransferTime() > 0 {
+		// On slow links the takeovers for an anchor would overlap, and delay the round of the omitted member.
+		return start
+	}
 	for index := range n.members {
 		if member := &n.members[index]; member.isReachable && member.clock.anchor != nil && now < member.clock.anchorExpiresAt {
 			overdueAt := member.clock.anchorExpiresAt - n.timing.roundLifetime + n.timing.takeoverAge

@@ -3,7 +3,7 @@ package dissemination
 // A cache holds at most maxCacheBytes besides its newest message. Each message counts as at least minEntryBytes.
 const maxCacheBytes, minEntryBytes = 2 << 20, 4 << 10
 
-// messageCache holds the messages that this member has forwarded last, so that a root can name one in a reference.
+// messageCache holds the messages that this member has received last, so that a root can name one in a reference.
 type messageCache struct {
 	entries   []cacheEntry
 	byteCount int

@@ -5,6 +5,10 @@ import (
 	"time"
 )
 
+// maxRepairBytes bounds what one repair adds to one uplink, unless a single copy is larger. Receipts are also
+// late after a drop in bandwidth, and no time message can pass the copies that a member has written by then.
+const maxRepairBytes = 256 << 10
+
 // planRepair returns the branches of the next repair of tracked.
 //
 // The first repair uses references, which add no load to the root's uplink. Faulty members can always seem
@@ -18,6 +22,8 @@ func (r *repairer) planRepair(tracked *flight) []branch {
 	if tracked.repairCount == 1 {
 		references = r.listProvenForwarders(tracked)
 	}
+	copyLimit, directCount := r.computeCopyLimit(tracked), r.countDirectCopies(tracked)
+	capacity := directCount + tracked.receiptCount*copyLimit
 	cost := time.Duration(len(r.budgets))
 	isStalled := tracked.repairCount > maxRepairCount/2 && tracked == r.flights[len(r.flights)-1]
 	// A block that no quorum has confirmed has no certificate, so after a change of relay no member needs it.
@@ -28,16 +34,16 @@ func (r *repairer) planRepair(tracked *flight) []branch {
 			continue
 		}
 		isActive := r.confirmedSequences[member]+maxFlightCount > tracked.sequence
-		if isActive && r.addRoute(references, member, recipient.parent) || isObsolete {
+		if isActive && r.addRoute(references, member, recipient.parent, copyLimit) || isObsolete || len(remaining) == capacity {
 			continue
 		}
 		if (r.budgets[member].TryCharge(r.budgetTime, cost, maxRepairCount*cost) || isStalled && isActive) &&
-			!r.addRoute(references, member, recipient.parent) {
+			!r.addRoute(references, member, recipient.parent, copyLimit) {
 			remaining = append(remaining, member)
 		}
 	}
 	references = slices.DeleteFunc(references, func(reference branch) bool { return len(reference.routes) == 0 })
-	return append(references, r.planCopies(tracked, remaining)...)
+	return append(references, r.planCopies(tracked, remaining, directCount)...)
 }
 
 // planSpareRoutes returns references by which each member of a tree that has served nobody yet also gets the message
@@ -81,10 +87,10 @@ func (r *repairer) listProvenForwarders(tracked *flight) (references []branch) {
 	return references
 }
 
-// addRoute adds member to the least loaded of references whose forwarder has not failed it, and reports whether there is one.
-func (r *repairer) addRoute(references []branch, member, parent int) bool {
+// addRoute adds member to the least loaded of references whose forwarder has not failed it,
+// and that has fewer than routeCount routes. It reports whether there is one.
+func (r *repairer) addRoute(references []branch, member, parent, routeCount int) bool {
 	var selected *branch
-	routeCount := r.topology.shape.getMaxChildCount()
 	for index := range references {
 		reference := &references[index]
 		hasFailed := reference.member == parent || r.topology.estimateDelay(member, reference.member) >= failureDelay
@@ -98,25 +104,38 @@ func (r *repairer) addRoute(references []branch, member, parent int) bool {
 	return selected != nil
 }
 
-// planCopies sends to the first of members directly, and to the others through members that have the message.
-func (r *repairer) planCopies(tracked *flight, members []int) (branches []branch) {
-	maxCount := r.topology.shape.getMaxChildCount()
+// countDirectCopies returns how many members the root may repair itself. Its unconfirmed copies may still be on its uplink.
+func (r *repairer) countDirectCopies(tracked *flight) int {
+	count := r.computeCopyLimit(tracked)
+	for _, recipient := range tracked.recipients {
+		if recipient.isDirect && !recipient.isConfirmed && recipient.parent != r.topology.root && count < r.topology.shape.getMaxChildCount() {
+			count--
+		}
+	}
 	// Without its children's receipts the cause may be the root's own uplink, which more copies would congest.
-	for _, member := range members[:min(len(members), maxCount, 1+2*tracked.childReceiptCount)] {
+	return max(0, min(count, 1+2*tracked.childReceiptCount))
+}
+
+// computeCopyLimit returns the number of copies of tracked that one repair may add to one uplink.
+func (r *repairer) computeCopyLimit(tracked *flight) int {
+	return min(max(1, maxRepairBytes/len(tracked.message)), r.topology.shape.getMaxChildCount())
+}
+
+// planCopies sends to the first directCount of members directly, and spreads the others over the members that have the message.
+func (r *repairer) planCopies(tracked *flight, members []int, directCount int) (branches []branch) {
+	for _, member := range members[:min(len(members), directCount)] {
 		branches = append(branches, branch{member: member})
 		tracked.recipients[member].isDirect = true
 	}
+	members = members[len(branches):]
 	isMissing := func(member int) bool { return !tracked.recipients[member].isConfirmed }
-	forwarders := slices.DeleteFunc(r.topology.random.Perm(len(r.budgets)), isMissing)
-	for group := range slices.Chunk(members[len(branches):], maxCount) {
-		if len(forwarders) == 0 {
-			break
+	holders := slices.DeleteFunc(r.topology.random.Perm(len(r.budgets)), isMissing)
+	for index, holder := range holders[:min(len(holders), len(members))] {
+		reference := branch{member: holder, isReference: true}
+		for ; index < len(members); index += len(holders) {
+			reference.routes = append(reference.routes, Route{Member: members[index], Parent: holder})
 		}
-		forwarded := branch{member: forwarders[0]}
-		for _, member := range group {
-			forwarded.routes = append(forwarded.routes, Route{Member: member, Parent: forwarded.member})
-		}
-		branches, forwarders = append(branches, forwarded), forwarders[1:]
+		branches = append(branches, reference)
 	}
 	return branches
 }

@@ -212,7 +212,7 @@ func (t *Tree) resolveReference(envelope *Envelope) *Arrival {
 // Forward passes an envelope on to its children. The driver decides whether its root may use this member's bandwidth.
 func (t *Tree) Forward(arrival *Arrival) {
 	data := bytes.Clone(arrival.data)
-	if arrival.IsNew && len(arrival.Children) > 0 {
+	if arrival.IsNew {
 		t.forwarded.addMessage(arrival.Root, arrival.Sequence, data[len(data)-len(arrival.Message):], len(data))
 	}
 	for _, child := range arrival.Children {

@@ -41,7 +41,7 @@ func (d *disperser) setLinks(links broadcast.Links) {
 
 func (d *disperser) mayForward(arrival *dissemination.Arrival) bool {
 	links := d.links.Load()
-	return !links.IsBlocked && !d.code.ReplacesCopies(arrival, links.GetMeasuredByteTime())
+	return !links.IsBlocked && !d.code.ReplacesCopies(arrival, links.GetMinByteTime())
 }
 
 // tryDisperse sends a relay's message in shards if the links are slow and that is faster, and reports whether it has.

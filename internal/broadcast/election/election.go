@@ -166,13 +166,17 @@ func (e *Election) GetDeadline() time.Duration {
 
 // Tick runs the timers that need no deadline.
 func (e *Election) Tick() {
+	isRelayOnFastLinks := e.relays.Current == e.member.Self && e.member.SpreadTime == 0
+	e.prober.isBehindBlock = isRelayOnFastLinks && e.monitor.cycle.startedAt <= e.prober.firstSentAt
 	// While the cycles stay long, a probe mostly adds load. It stays necessary, since a faulty relay can keep them long.
 	isStale := e.member.Now.Counter > e.prober.expiresAt+e.member.Roster.Limits.BlockLifetime
-	if e.member.SpreadTime > 0 && (isStale || e.prober.isDoubtful || !e.monitor.hasLongCycle()) || len(e.prober.pending) > 0 {
+	// On slow links an overdue time round goes first.
+	mayRenew := e.member.SpreadTime > 0 && !e.member.Now.IsRoundOverdue
+	if mayRenew && (isStale || e.prober.isDoubtful || !e.monitor.hasLongCycle()) || len(e.prober.pending) > 0 {
 		e.prober.requireResult()
 	}
 	// The relay chooses its route by the result, so it renews one that precedes a long cycle.
-	if e.relays.Current == e.member.Self && e.member.SpreadTime == 0 && e.monitor.hasLongCycle() {
+	if isRelayOnFastLinks && e.monitor.hasLongCycle() {
 		e.prober.requireResult()
 	}
 	if e.member.Now.IsRoundOverdue && e.monitor.getProcessorLimit() > e.member.Timing.MinTimeout {

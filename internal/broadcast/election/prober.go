@@ -26,6 +26,9 @@ type prober struct {
 	isDoubtful bool
 	// slowCount counts the results since the links count as slow.
 	slowCount int
+	// isBehindBlock is true while this member relays, and its pending probes follow a block without a certificate.
+	// Another probe would only lengthen the backlog of its uplink.
+	isBehindBlock bool
 	// starts is indexed by peer, and has that peer's last short message.
 	starts []probeStart
 }
@@ -41,7 +44,7 @@ func (p *prober) hasResult() bool { return p.member.Now.Counter < p.expiresAt }
 func (p *prober) requireResult() bool {
 	member := p.member
 	delay := local.ComputeBackoff(member.Timing.MinTimeout, max(0, 3*len(p.pending)-2), member.Timing.AnswerWindow)
-	if !p.hasResult() && (len(p.pending) == 0 || member.Now.Counter >= p.sentAt+delay) {
+	if !p.hasResult() && (len(p.pending) == 0 || !p.isBehindBlock && member.Now.Counter >= p.sentAt+delay) {
 		p.sendProbe()
 	}
 	return p.hasResult()

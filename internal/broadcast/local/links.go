@@ -12,6 +12,8 @@ type Links struct {
 	ByteTime time.Duration
 	// IsSuspect is true while their first measurement is awaited.
 	IsSuspect bool
+	// IsProbeLate is true once that has taken as long as on slow links.
+	IsProbeLate bool
 	// IsBlocked is true once that is overdue. The uplink then has a backlog, so the member forwards nothing.
 	IsBlocked bool
 }
@@ -22,6 +24,14 @@ func (l Links) GetMeasuredByteTime() time.Duration {
 		return 0
 	}
 	return l.ByteTime
+}
+
+// GetMinByteTime returns ByteTime, or 0 while a measurement may still show fast links.
+func (l Links) GetMinByteTime() time.Duration {
+	if l.IsProbeLate {
+		return l.ByteTime
+	}
+	return l.GetMeasuredByteTime()
 }
 
 // LimitFetch returns fetch, or a copy with a size that the measured links carry
@@ -40,9 +50,12 @@ func (m *Member) GetLinks() Links {
 	if isSuspect {
 		spreadTime = m.Timing.MinSpreadTime
 	}
+	// probeAge excludes the waits for processors.
+	probeAge := m.Now.Counter - m.ProbingUntil + m.Timing.AnswerWindow/4
 	return Links{
 		ByteTime: computeByteTime(spreadTime), IsSuspect: isSuspect,
-		IsBlocked: isSuspect && m.Now.Counter > m.ProbingUntil-m.Timing.AnswerWindow/8,
+		IsProbeLate: isSuspect && probeAge > m.Timing.MinSpreadTime/SpreadCopyCount+3*m.Distance,
+		IsBlocked:   isSuspect && probeAge > m.Timing.AnswerWindow/8,
 	}
 }
 

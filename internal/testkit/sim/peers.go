@@ -163,7 +163,7 @@ func (l *peerLayer) handleData(peer int, data []byte) {
 		message, err := dissemination.ParseMessage(l.roster, peer, data)
 		arrival := l.tree.HandleMessage(now, message)
 		if l.budgets.AdmitArrival(now, peer, data, arrival, err) && !l.links.IsBlocked &&
-			!l.code.ReplacesCopies(arrival, l.links.GetMeasuredByteTime()) {
+			!l.code.ReplacesCopies(arrival, l.links.GetMinByteTime()) {
 			l.tree.Forward(arrival)
 			l.forwardedCount++
 		}
