@@ -107,8 +107,9 @@ func (r *repairer) addRoute(references []branch, member, parent, routeCount int)
 // countDirectCopies returns how many members the root may repair itself. Its unconfirmed copies may still be on its uplink.
 func (r *repairer) countDirectCopies(tracked *flight) int {
 	count := r.computeCopyLimit(tracked)
+	isLarge := count < r.topology.shape.getMaxChildCount()
 	for _, recipient := range tracked.recipients {
-		if recipient.isDirect && !recipient.isConfirmed && recipient.parent != r.topology.root && count < r.topology.shape.getMaxChildCount() {
+		if recipient.isDirect && !recipient.isConfirmed && recipient.parent != r.topology.root && isLarge {
 			count--
 		}
 	}

@@ -64,13 +64,14 @@ func (n *Node) recoverStore(ctx context.Context) (store.State, error) {
 	// ignoredPeers are the last f whose offer no peer could serve.
 	for ignoredPeers := []int(nil); ; {
 		offer := n.checkpoints.surveyPeers(ctx, threshold, ignoredPeers)
-		if ctx.Err() != nil {
+		switch {
+		case ctx.Err() != nil:
 			return state, ctx.Err()
-		} else if offer.Checkpoint == nil && offer.HasTimedOut && slices.ContainsFunc(ignoredPeers, n.network.IsReachable) {
+		case offer.Checkpoint == nil && offer.HasTimedOut && slices.ContainsFunc(ignoredPeers, n.network.IsReachable):
 			// The fetch may have failed only because too few peers were there to prove its links.
 			ignoredPeers = nil
 			continue
-		} else if offer.Checkpoint == nil {
+		case offer.Checkpoint == nil:
 			return n.adoptArchive(ctx, state)
 		}
 		point := history.StartPoint{Part: part, Latest: offer.Checkpoint.Latest}

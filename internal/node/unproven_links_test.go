@@ -223,7 +223,7 @@ func TestStartFromACheckpointOutlastsASurveyWithTooFewAnswers(t *testing.T) {
 	c.startNode(c.hosts[1])
 	c.startNode(emptied)
 	c.waitUntil("a refused link", emptied.backfiller.hasRemovedLinks.Load)
-	time.Sleep(4 * c.Roster.Limits.BlockLifetime)
+	time.Sleep(4 * c.Limits.BlockLifetime)
 	c.startNode(c.hosts[2])
 	c.waitUntil("the skipped height 30", func() bool { return emptied.store.GetSkippedHeight(0) == 30 })
 	c.requireNoError(c.checkKeptRecord(emptied, 29))
