@@ -30,5 +30,7 @@ With these, the longest backlog of the seeds 0 to 39 was 1.5 s. Time still lapse
 So lapses are shorter, and hardly rarer: eight copies of 130 kB take 1.05 s, the next round 0.25 s, and a round may have only 1.33 s left.
 
 - **A limit of 128 KiB** left more repairs to faulty members. `TestPausedRelayCostsOneChangeAndAShortStall` then failed for 6 of 16 seeds, against 1 with 256 KiB and with no limit.
+- **The same limit for proven forwarders** sent their overflow to the root: 8.8 copies in `TestRepairsSpareASlowRoot`. They now take at least half the fanout, which gives 8.2.
+  Each of four such variants lost time for 1 of the seeds 0 to 19, two of them for seed 0. The figures for 40 seeds above precede this choice.
 - **Rounds at a quarter of `max_round_age`**, with the limit of 128 KiB and earlier omission, left 2 of 40 seeds. They cost a third more rounds on every network, so they were not taken.
 - **Not built: a priority queue in the transport.** Each copy has its own connection, and the kernel accepts all of it at once. **Nor stripes**, in which the root sends each child an eighth of a large block. They would remove the root's burst.

@@ -5,8 +5,8 @@ import (
 	"time"
 )
 
-// maxRepairBytes bounds what one repair adds to one uplink, unless a single copy is larger. Receipts are also
-// late after a drop in bandwidth, and no time message can pass the copies that a member has written by then.
+// maxRepairBytes bounds what one repair adds to one uplink, unless a single copy is larger or the member is a proven
+// forwarder. Receipts are also late after a drop in bandwidth, and no time message can pass the copies written by then.
 const maxRepairBytes = 256 << 10
 
 // planRepair returns the branches of the next repair of tracked.
@@ -23,6 +23,8 @@ func (r *repairer) planRepair(tracked *flight) []branch {
 		references = r.listProvenForwarders(tracked)
 	}
 	copyLimit, directCount := r.computeCopyLimit(tracked), r.countDirectCopies(tracked)
+	// The proven forwarders together take about as many members as the failed ones have, so that none needs a copy from the root.
+	routeLimit := max(copyLimit, r.topology.shape.Fanout/2)
 	capacity := directCount + tracked.receiptCount*copyLimit
 	cost := time.Duration(len(r.budgets))
 	isStalled := tracked.repairCount > maxRepairCount/2 && tracked == r.flights[len(r.flights)-1]
@@ -34,11 +36,11 @@ func (r *repairer) planRepair(tracked *flight) []branch {
 			continue
 		}
 		isActive := r.confirmedSequences[member]+maxFlightCount > tracked.sequence
-		if isActive && r.addRoute(references, member, recipient.parent, copyLimit) || isObsolete || len(remaining) == capacity {
+		if isActive && r.addRoute(references, member, recipient.parent, routeLimit) || isObsolete || len(remaining) == capacity {
 			continue
 		}
 		if (r.budgets[member].TryCharge(r.budgetTime, cost, maxRepairCount*cost) || isStalled && isActive) &&
-			!r.addRoute(references, member, recipient.parent, copyLimit) {
+			!r.addRoute(references, member, recipient.parent, routeLimit) {
 			remaining = append(remaining, member)
 		}
 	}
