@@ -37,7 +37,9 @@ func signFile(file *evidence.RosterFile, identityKeys []evidence.PrivateKey) *ev
 // NewSuccessor returns the next epoch, signed by everybody and not yet adopted. It lacks
 // the members in removed, and has a new node key for each of renewed, which it adds if necessary.
 func (e Epoch) NewSuccessor(removed, renewed []string) Epoch {
-	terms := evidence.RosterTerms{ClusterID: e.ClusterID, Epoch: e.Epoch + 1, PreviousDigest: e.GetDigest(), Limits: e.Limits, Protocol: e.Protocol}
+	terms := evidence.RosterTerms{
+		ClusterID: e.ClusterID, Epoch: e.Epoch + 1, PreviousDigest: e.GetDigest(), Limits: e.Limits, Protocol: e.Protocol,
+	}
 	group, names := &Group{}, []string{}
 	for _, member := range e.Members {
 		names = append(names, member.Name)
