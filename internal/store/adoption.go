@@ -125,11 +125,12 @@ func (d *adopter) listCandidates(first uint64) []periodfile.File {
 		}
 	}
 	for first < end {
-		files := d.files.ListSiblingFiles(first)
+		files, _ := d.files.ListSiblingFiles(first) // importFiles reports an unreadable directory.
 		if len(files) == 0 {
 			break
 		}
-		files = append(d.files.ListLaterFiles(first), files...)
+		ownFiles, _ := d.files.ListLaterFiles(first)
+		files = append(ownFiles, files...)
 		slices.SortStableFunc(files, func(left, right periodfile.File) int { return cmp.Compare(left.First, right.First) })
 		groupEnd := d.files.ComputeGroupEnd(files[0].First)
 		if files = slices.DeleteFunc(files, func(file periodfile.File) bool {

@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"iter"
 	"maps"
 	"slices"
 
@@ -28,44 +27,65 @@ type fileImport struct {
 	tips  []evidence.Head
 }
 
-// importFiles commits the links above the heads from each file that ends above the link count. It reads no file twice.
+// importFiles commits the links above the heads from each file that ends above the link count.
+// After an error the next call starts again, since the links that waited for a certificate are not committed.
 func (d *adopter) importFiles(ctx context.Context) (hasAdvanced bool, err error) {
-	state, start := &d.store.retention, d.writer.archive.getLinkCount()
+	state := &d.store.retention
 	if !d.store.roster.IsTwoPhase() { // Its files may be of a branch that a restore has discarded.
 		return false, nil
 	}
 	state.fileMutex.Lock() // The Retention would supersede the file that has the link count.
 	defer state.fileMutex.Unlock()
+	files, err := d.listFilesToImport()
+	if err != nil {
+		return false, err
+	}
 	r := &fileImport{adopter: d, tips: slices.Clone(d.store.GetHeads())}
-	for file := range d.iterateFiles(start - start%d.store.tuning.periodGroupSize) {
-		if _, isImported := state.importedFiles.Load(file); isImported || file.End <= start {
-			continue
-		}
+	for _, file := range files {
 		if err := r.importFile(ctx, file); err != nil {
 			return false, fmt.Errorf("import %s: %w", d.files.DescribeFile(file), err)
 		}
-		state.importedFiles.Store(file, struct{}{})
-		hasAdvanced = true
 	}
-	return hasAdvanced, nil
+	for _, file := range files {
+		state.importedFiles.Store(file, struct{}{})
+	}
+	return len(files) > 0, nil
 }
 
-// iterateFiles yields the files of all stores of the epoch, in ascending order from the group that starts at first.
-func (d *adopter) iterateFiles(first uint64) iter.Seq[periodfile.File] {
-	return func(yield func(periodfile.File) bool) {
-		for {
-			files := slices.Concat(d.files.ListLaterFiles(first), d.files.ListSiblingFiles(first))
-			if len(files) == 0 {
-				return
-			}
-			slices.SortStableFunc(files, func(left, right periodfile.File) int { return cmp.Compare(left.First, right.First) })
-			first = d.files.ComputeGroupEnd(files[0].First)
-			for _, file := range files {
-				if file.First < first && !yield(file) {
-					return
-				}
+// listFilesToImport returns nothing unless a file that ends above the link count is not imported yet. It includes the last
+// file below that count: an interrupted import may have committed later links of other senders before the last run of that file.
+func (d *adopter) listFilesToImport() ([]periodfile.File, error) {
+	linkCount, groupSize := d.writer.archive.getLinkCount(), d.store.tuning.periodGroupSize
+	files, err := d.listAllFiles((max(linkCount/groupSize, 1) - 1) * groupSize)
+	var minEnd uint64
+	hasNewFile := false
+	for _, file := range files {
+		if file.End <= linkCount {
+			minEnd = max(minEnd, file.End)
+		} else if _, isImported := d.store.retention.importedFiles.Load(file); !isImported {
+			hasNewFile = true
+		}
+	}
+	return slices.DeleteFunc(files, func(file periodfile.File) bool { return !hasNewFile || file.End < minEnd }), err
+}
+
+// listAllFiles returns the files of all stores of the epoch, in ascending order from the group that starts at first.
+// An inaccessible directory is an error, since it may have the only copy of its links.
+func (d *adopter) listAllFiles(first uint64) (all []periodfile.File, _ error) {
+	for {
+		ownFiles, ownError := d.files.ListLaterFiles(first)
+		files, siblingError := d.files.ListSiblingFiles(first)
+		for _, err := range []error{ownError, siblingError} {
+			if isAccessError(err) {
+				return nil, fmt.Errorf("list archive files: %w", err)
 			}
 		}
+		if files = append(ownFiles, files...); len(files) == 0 {
+			return all, nil
+		}
+		slices.SortStableFunc(files, func(left, right periodfile.File) int { return cmp.Compare(left.First, right.First) })
+		first = d.files.ComputeGroupEnd(files[0].First)
+		all = append(all, slices.DeleteFunc(files, func(file periodfile.File) bool { return file.First >= first })...)
 	}
 }
 

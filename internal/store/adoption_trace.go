@@ -46,7 +46,10 @@ func (d *adopter) traceFiles(ctx context.Context) (map[periodfile.File]bool, err
 	}
 	// provenEnds is keyed by the sum of the heights. Stores differ in their order, so one sum can have several vectors.
 	provenEnds, traced := map[uint64][][]chainEnd{linkCount: {ends}}, map[periodfile.File]bool{}
-	files := slices.Collect(d.iterateFiles(0))
+	files, err := d.listAllFiles(0)
+	if err != nil {
+		return nil, err
+	}
 	slices.SortStableFunc(files, func(left, right periodfile.File) int { return cmp.Compare(right.End, left.End) })
 	for _, file := range files {
 		if len(provenEnds[file.End]) == 0 {

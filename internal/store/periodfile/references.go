@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"syscall"
 
 	"github.com/hillcrest-clearing/quorate/internal/disk"
 )
@@ -49,39 +50,53 @@ func (d *Directory) removeDanglingReferences(files []File) (_ []File, failure er
 
 // ListSiblingFiles returns references to the files of the epoch's other directories that start at first or later: of each
 // directory, those of its lowest group that has one. They are in ascending order, the latest revision first.
-func (d *Directory) ListSiblingFiles(first uint64) (references []File) {
-	names, _ := d.fs.List(filepath.Dir(d.path)) // An unreadable directory shows no file.
+func (d *Directory) ListSiblingFiles(first uint64) (references []File, failure error) {
+	names, err := d.fs.List(filepath.Dir(d.path))
+	failure = ignoreAbsence(err)
 	for _, name := range names {
 		if !strings.HasPrefix(name, fmt.Sprint(NamePrefix, d.roster.Epoch, "-")) || strings.Contains(name, referenceSeparator) ||
 			name == filepath.Base(d.path) {
 			continue
 		}
-		for _, file := range d.openSibling(name).ListLaterFiles(first) {
+		files, err := d.openSibling(name).ListLaterFiles(first)
+		for _, file := range files {
 			references = append(references, File{Span: file.Span, Name: file.Name + referenceSeparator + name})
 		}
+		failure = cmp.Or(failure, err)
 	}
 	slices.SortFunc(references, compareFiles)
-	return references
+	return references, failure
 }
 
 // ListLaterFiles returns the files with links that start at first or later, of the lowest group that has one. It omits references.
-func (d *Directory) ListLaterFiles(first uint64) []File {
-	names, _ := d.fs.List(d.path) // An unreadable directory shows no file.
+// It continues after an unreadable directory, and returns that error beside the files.
+func (d *Directory) ListLaterFiles(first uint64) (_ []File, failure error) {
+	names, err := d.fs.List(d.path)
+	failure = ignoreAbsence(err)
 	slices.Sort(names)
 	for _, name := range names {
 		group, err := strconv.ParseUint(name, 10, 64)
 		if err != nil || group < first/d.groupSize {
 			continue
 		}
-		files, _ := d.listFiles(group * d.groupSize)
+		files, err := d.listFiles(group * d.groupSize)
+		failure = cmp.Or(failure, ignoreAbsence(err))
 		if files = slices.DeleteFunc(files, func(file File) bool {
 			return file.First < first || file.End > d.ComputeGroupEnd(file.First) || file.First/d.groupSize != group ||
 				file.IsLoss() || file.IsReference()
 		}); len(files) > 0 {
-			return files
+			return files, failure
 		}
 	}
-	return nil
+	return nil, failure
+}
+
+// ignoreAbsence returns the error of a listing, or nil if that shows that the path is no directory.
+func ignoreAbsence(err error) error {
+	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, syscall.ENOTDIR) {
+		return nil
+	}
+	return err
 }
 
 // AddReference durably makes file a file of d, if it is a result of ListSiblingFiles.
