@@ -38,7 +38,7 @@ A recovery declares lost what every member lists as missing, and the lists ignor
 | A slow member | `f+1` others sealed it, and it listed what it had not reached. | Its status says that it searches. A loss needs final lists, so it delays nothing if another member has the links. |
 | A failed or slow read, or an unanswered comparison | The file was refused for good. | A marked restore or a recovery repeats the read, and every node the comparison. |
 | Files above a lost one, or newer than `data_dir` | They did not fit, and were ignored. | Their links are committed like a peer's, across holes. Adopting them would need the order of the hole's links. |
-| A subdirectory that cannot be listed | It counted as empty, and its links became holes. | The import fails, and is repeated (`internal/store/adoption_import_test.go`). |
+| A subdirectory that cannot be listed, or an unmounted `archive_dir` beside a backup that has links | It counted as empty, and its links were given up. | The import fails, and is repeated (`internal/store/adoption_import_test.go`). |
 | An import that an error interrupts | The next one skipped the previous file, whose last run still waited for its certificate. Those links became holes. | Files count as imported only once all are. An import also reads the last file below the link count. |
 | The last file ends inside a run | No peer accepted that head, and the recovery never began. | It counts as damaged. Committing the file's further links was a wrong guess: they have no payload. |
 

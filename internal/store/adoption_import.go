@@ -55,6 +55,9 @@ func (d *adopter) importFiles(ctx context.Context) (hasAdvanced bool, err error)
 // listFilesToImport returns nothing unless a file that ends above the link count is not imported yet. It includes the last
 // file below that count: an interrupted import may have committed later links of other senders before the last run of that file.
 func (d *adopter) listFilesToImport() ([]periodfile.File, error) {
+	if err := d.files.CheckMount(); err != nil {
+		return nil, fmt.Errorf("list archive files: %w", err)
+	}
 	linkCount, groupSize := d.writer.archive.getLinkCount(), d.store.tuning.periodGroupSize
 	files, err := d.listAllFiles((max(linkCount/groupSize, 1) - 1) * groupSize)
 	var minEnd uint64

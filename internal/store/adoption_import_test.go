@@ -114,3 +114,16 @@ func TestImportWaitsForAnInaccessibleFileOrDirectory(t *testing.T) {
 		})
 	}
 }
+
+func TestStoreWithLinksWaitsForAnUnmountedArchive(t *testing.T) {
+	t.Parallel()
+	f := newAdoptionFixture(t, 1)
+	store := openRetainingStore(t, f.fs, testRetention)
+	links, err := f.fetchLinks(t.Context(), make([]uint64, testGroup.GetMemberCount()))
+	requireNoError(t, errors.Join(err, store.CommitAcrossHoles(links, false), f.fs.Rename(testRetention.Directory, "/mount/unmounted")))
+	if err := f.importArchive(store); err == nil {
+		t.Error("the import has ended without archive_dir, expected an error")
+	}
+	requireNoError(t, f.fs.Rename("/mount/unmounted", testRetention.Directory))
+	f.requireImport(f.fs, store, nil)
+}

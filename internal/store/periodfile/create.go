@@ -62,6 +62,14 @@ func hasMatchingFile(fileSystem disk.FS, path string, isMatchingFile func(io.Rea
 	})
 }
 
+// CheckMount returns an error if the directory is missing, and its parent fails CheckRoot.
+func (d *Directory) CheckMount() error {
+	if _, err := d.fs.Stat(d.path); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return CheckRoot(d.fs, filepath.Dir(d.path), d.rosters)
+}
+
 // Create durably creates the directory if it is missing and its parent passes CheckRoot.
 func (d *Directory) Create() error {
 	if _, err := d.fs.Stat(d.path); !errors.Is(err, fs.ErrNotExist) {
