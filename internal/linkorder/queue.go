@@ -14,10 +14,12 @@ const (
 	SkipSender = math.MaxUint64
 	// NoHorizon lets TakeLinks return links with any stamp.
 	NoHorizon evidence.Time = math.MaxInt64
-	// From targetSize on, a fetch omits the senders that have more than an equal share of it.
-	targetSize = 4 << 20
-	// MaxSize bounds the memory of a Queue, apart from targetSize of merged links and the next run of each sender.
-	MaxSize = 3 * targetSize
+	// The target size of a Queue is targetSizePerMember for each member, and at least minTargetSize. The merge needs
+	// the next link of every sender, whose certificates grow with the group.
+	minTargetSize, targetSizePerMember = 4 << 20, 32 << 10
+	maxSizeFactor                      = 3
+	// MaxSize is the size from which a Queue of up to 128 members IsAtLimit.
+	MaxSize = maxSizeFactor * minTargetSize
 	// entriesSize approximates the memory of a link without its payload and certificates.
 	entriesSize = 512
 )
@@ -30,8 +32,10 @@ type Queue struct {
 	// references counts the uses of each certificate, which the links of one block share.
 	references map[*evidence.Certificate]int
 	// size is 0 if and only if the queue is empty.
-	size  int64
-	stall stall
+	size int64
+	// From targetSize on, a fetch omits the senders that have more than an equal share of it.
+	targetSize int64
+	stall      stall
 	// isDenied is keyed by sender, and true after StopWaiting.
 	isDenied map[int]bool
 }
@@ -48,7 +52,10 @@ type chain struct {
 
 // NewQueue returns an empty Queue.
 func NewQueue(memberCount int) *Queue {
-	return &Queue{chains: make([]chain, memberCount), references: map[*evidence.Certificate]int{}, isDenied: map[int]bool{}}
+	return &Queue{
+		chains: make([]chain, memberCount), references: map[*evidence.Certificate]int{}, isDenied: map[int]bool{},
+		targetSize: max(minTargetSize, int64(memberCount)*targetSizePerMember),
+	}
 }
 
 // IsEmpty reports whether no link waits.
@@ -57,6 +64,9 @@ func (q *Queue) IsEmpty() bool { return q.size == 0 }
 // GetSize returns the approximate memory of the links that wait.
 func (q *Queue) GetSize() int64 { return q.size }
 
+// IsAtLimit reports whether the queue takes only the next run of each sender, and targetSize of merged links.
+func (q *Queue) IsAtLimit() bool { return q.size >= maxSizeFactor*q.targetSize }
+
 // ListLinks returns those of sender. The result is valid until the next change.
 func (q *Queue) ListLinks(sender int) []evidence.Delivery { return q.chains[sender].links }
 
@@ -64,12 +74,12 @@ func (q *Queue) ListLinks(sender int) []evidence.Delivery { return q.chains[send
 // It is false for a sender without unmerged links, whose next one may be what all others wait for.
 func (q *Queue) IsFull(sender int) bool {
 	links := q.chains[sender].links
-	return q.size >= MaxSize && len(links) > q.chains[sender].mergedCount && links[len(links)-1].Certificate != nil
+	return q.IsAtLimit() && len(links) > q.chains[sender].mergedCount && links[len(links)-1].Certificate != nil
 }
 
 func (q *Queue) isSkipped(sender int) bool {
-	held := &q.chains[sender]
-	return q.IsFull(sender) || q.size >= targetSize && len(held.links) > held.mergedCount && held.size >= targetSize/int64(len(q.chains))
+	held, share := &q.chains[sender], q.targetSize/int64(len(q.chains))
+	return q.IsFull(sender) || q.size >= q.targetSize && len(held.links) > held.mergedCount && held.size >= share
 }
 
 // GetFetchHeight returns the height above which a fetch asks for sender's links, of which the caller has those up to height.
@@ -166,13 +176,13 @@ func (q *Queue) setMergedCounts(senders []int) {
 	for sender := range q.chains {
 		q.chains[sender].mergedCount = 0
 	}
-	if q.size < targetSize {
+	if q.size < q.targetSize {
 		return
 	}
 	counted := NewQueue(len(q.chains))
 	for _, sender := range senders {
 		held := &q.chains[sender]
-		if counted.countLink(held.links[held.mergedCount], 1); counted.size > targetSize {
+		if counted.countLink(held.links[held.mergedCount], 1); counted.size > q.targetSize {
 			return
 		}
 		held.mergedCount++

@@ -33,7 +33,7 @@ func (l *Ledger) SetHolding(isHolding bool) { l.isHolding = isHolding }
 // ReleaseLinks delivers the held links that linkorder.Queue.TakeLinks returns.
 func (l *Ledger) ReleaseLinks(isAwaited func(sender int) bool, horizon evidence.Time) (isAtHorizon bool) {
 	for {
-		wasFull := l.state.held.GetSize() >= linkorder.MaxSize
+		wasFull := l.state.held.IsAtLimit()
 		links, isAtHorizon := l.state.held.TakeLinks(isAwaited, horizon)
 		for _, link := range links {
 			if l.writeDelivery(link); link.GetOpening() != nil {
