@@ -226,12 +226,19 @@ func (r *Rejoin) sendQuery(peer int) {
 
 // requestMissingState asks the peers that have answered for the links that this member has not met in current blocks.
 func (r *Rejoin) requestMissingState() {
+	aheadCount := 0
 	for peer, answer := range r.answers {
+		if answer != nil && answer.heights != nil {
+			aheadCount++
+		}
 		if answer != nil && !answer.isMerged() && r.member.IsReachablePeer(peer) {
 			r.ports.FetchCertified(peer, answer.listHeights(len(r.answers)))
 		}
 	}
-	r.requests.requestMissingLocks(r.answers, r.isAnswerWindowOpen())
+	// The rejoin needs the catch-up to an honest peer first. That delivers most locks of the peers that lag too.
+	if aheadCount <= r.member.Roster.GetFaultBound() {
+		r.requests.requestMissingLocks(r.answers, r.isAnswerWindowOpen())
+	}
 }
 
 // HandleAnswer keeps an answer that arrives within the window.

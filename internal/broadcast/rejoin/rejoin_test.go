@@ -171,6 +171,22 @@ func TestAnswerCountsOnceItsHeadsAreDeliveredHere(t *testing.T) {
 	}
 }
 
+func TestLocksAreRequestedOnlyOnceAtMostFPeersAreAhead(t *testing.T) {
+	for aheadCount, isRequestExpected := range []bool{true, true, true, false} {
+		r := startQuery(t, 7)
+		r.answer(wire.Summary{Height: 5}, listPeers(aheadCount)...)
+		r.answer(wire.Summary{Tips: []wire.Tip{{Height: 6, Digest: evidence.Digest{1}}}}, 6)
+		hasRequested := func() bool {
+			r.RunTicks(4*r.Member.GetReplyTimeout(), r.Tick)
+			return len(roletest.TakeSent[*wire.LockRequest](r.Fixture)) > 0
+		}
+		roletest.RequireEqual(t, "request before the catch-up", hasRequested(), isRequestExpected)
+		if r.height = 5; !isRequestExpected {
+			roletest.RequireEqual(t, "request after the catch-up", hasRequested(), true)
+		}
+	}
+}
+
 func TestOnlyTheAnsweringProcessCanReplaceItsSummary(t *testing.T) {
 	r := startQuery(t, 4)
 	r.answer(wire.Summary{}, 1)
