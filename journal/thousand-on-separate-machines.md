@@ -46,7 +46,7 @@ Which ones did changed between runs. Runs on fewer machines omit those that had 
 - Latency counts the slowest of 1,000 members, and a member that gets a third of its machine's time does not keep up.
 - Once most members lag by 10 s, the direct polls and surveys are 1 to 2 million requests in 5 s, and keep them lagging.
 - The liars offered 6 to 8 GB/s of floods, of which the median machine received 30 to 50 MB/s. A faulty relay's direct blocks took over a second, and each change cost as above.
-- After the power loss, lock replies grew to 2.6 GB in 5 s, and backfill messages to 140,000 a second. Why those rejoins did not end was not traced.
+- After the power loss, lock replies grew to 2.6 GB in 5 s, and backfill messages to 140,000 a second. [The catch-up was the cause](bug-K230-faults-at-a-thousand-members.md#why-the-returning-members-did-not-catch-up).
 
 ## The cost of one bulletin
 
@@ -60,3 +60,6 @@ At 3,000 bulletins/s with a mean body of about 610 bytes, summed over all member
 | Votes in a proof's certificate, by calculation | 3.5 kB | 17 kB | 55 kB |
 
 In the steady minute at 1,000, 17.5 of 39 messages were the freeze checks of time requests, 9 were backfill messages, and 6.5 were envelopes and replies.
+
+The backfill messages fit the search for past checkpoints: they had about 20 bytes, and came in single bursts of 1,000 from one member after another. No log of a new group has a checkpoint before the last midnight, so each member asks all others once.
+Those 2 million messages were spread over the first 100 s, in which every run took place. They are now spread over `n²` × 2 ms, which is 1,000 a second by calculation.

@@ -22,9 +22,16 @@ func computeNextMidnight(instant evidence.Time) evidence.Time {
 	return (instant/evidence.Time(dayDuration) + 1) * evidence.Time(dayDuration)
 }
 
+// computeSearchSpread returns the time over which the members start their searches. In a new group no log has a checkpoint
+// before the last midnight, so each member asks all others. Those 2n² messages are 1,000 a second for any n.
+func computeSearchSpread(memberCount int) time.Duration {
+	const spreadPerPair = 2 * time.Millisecond
+	return time.Duration(memberCount*memberCount) * spreadPerPair
+}
+
 // runCheckpointFetches stores the checkpoints that enclose each past day, so that they outlast the disks of their signers.
 func (n *Node) runCheckpointFetches(ctx context.Context, pacer backgroundPacer) {
-	const stepInterval, spreadPerMember = 20 * time.Millisecond, 100 * time.Millisecond
+	const stepInterval = 20 * time.Millisecond
 	// A search that times out is repeated, so a group of busy hosts starts only one walk in each groupInterval.
 	const groupInterval = 500 * time.Millisecond
 	path := filepath.Join(n.settings.DataDirectory, pastCheckpointsName)
@@ -35,8 +42,7 @@ func (n *Node) runCheckpointFetches(ctx context.Context, pacer backgroundPacer) 
 	}
 	// settled is the stored date. If it is before midnight, a member has not answered there, and the walk returns to it at retryAt.
 	settled, retryAt := midnight, evidence.Time(0)
-	// All members reach a midnight together, and each search can ask them all.
-	idleInterval := maintenanceInterval + rand.N(time.Duration(n.roster.GetMemberCount())*spreadPerMember)
+	idleInterval := maintenanceInterval + rand.N(computeSearchSpread(n.roster.GetMemberCount()))
 	for delay := idleInterval; wait.ForDuration(ctx, delay); {
 		if delay == idleInterval && !pacer.waitForTurn(ctx, groupInterval) {
 			return
