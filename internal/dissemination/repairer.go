@@ -69,6 +69,8 @@ type repairer struct {
 	flights []*flight
 	// recentTransitTime is a decaying maximum of the time to the receipts of most of the root's children.
 	recentTransitTime time.Duration
+	// quorumTimes has the last two values of flight.quorumTime, by flight.defersReceipts.
+	quorumTimes map[bool][2]time.Duration
 	// budgets is indexed by member. Their counter is budgetTime, which each message advances by the
 	// fanout, and a repair costs the member count. So all members together sustain one repair for each first copy.
 	budgets    []ratelimit.Bucket
@@ -82,6 +84,7 @@ func newRepairer(roster *evidence.Roster, topology *topology) *repairer {
 	return &repairer{
 		roster: roster, topology: topology, slack: time.Duration(topology.shape.Depth*topology.shape.Fanout) * slackPerCopy,
 		budgets: make([]ratelimit.Bucket, memberCount), confirmedSequences: make([]uint64, memberCount),
+		quorumTimes: map[bool][2]time.Duration{},
 	}
 }
 
@@ -128,6 +131,7 @@ func (r *repairer) recordReceipt(now time.Duration, member int, received receipt
 	}
 	if count == r.roster.GetQuorumSize()-1 {
 		tracked.quorumTime = elapsed
+		r.quorumTimes[tracked.defersReceipts] = [2]time.Duration{elapsed, r.quorumTimes[tracked.defersReceipts][0]}
 	}
 	switch {
 	case count == 1:
@@ -135,12 +139,21 @@ func (r *repairer) recordReceipt(now time.Duration, member int, received receipt
 		copyCount := time.Duration(r.topology.shape.Fanout)
 		tracked.timeout, tracked.repairCount = max(copyCount*elapsed, 4*r.recentTransitTime)+r.slack, 0
 	case tracked.repairCount > 0:
+		if count == r.roster.GetFaultBound()+1 {
+			// The earlier repairs may have followed forged receipts, so the honest members still get all later ones.
+			tracked.timeout, tracked.repairCount = elapsed+r.slack, 1
+		}
 	case count == r.roster.GetQuorumSize()-1:
 		// If these members are honest, the others no longer delay a quorum.
 		tracked.timeout = max(tracked.timeout, 2*elapsed+r.slack)
 	case count == r.roster.GetFaultBound()+1:
 		// This receipt is no earlier than an honest one.
 		tracked.timeout = 2*elapsed + r.slack
+	}
+	if tracked.repairCount == 0 {
+		// The first f receipts may be forged. Faulty members cannot lower a quorum's time, and one loss raises only one of the two.
+		recent := r.quorumTimes[tracked.defersReceipts]
+		tracked.timeout = max(tracked.timeout, min(recent[0], recent[1], r.roster.Limits.BlockLifetime/3)*3/2)
 	}
 	return sender.isLost
 }
@@ -212,6 +225,10 @@ func (r *repairer) runRepairs(now time.Duration, send func(*flight, []branch)) {
 		}
 		// After a stall of this node, the receipts of this repair still get their time.
 		tracked.timeout = (now - tracked.sentAt) / time.Duration(tracked.repairCount)
+		if tracked.receiptCount <= r.roster.GetFaultBound() {
+			// The timeout may rest on forged receipts alone, so the time to the next repair doubles.
+			tracked.timeout = max(tracked.timeout, min(2*(now-tracked.sentAt)/time.Duration(tracked.repairCount+1), r.roster.Limits.BlockLifetime/2))
+		}
 	}
 	r.recordDelays()
 }

@@ -39,6 +39,8 @@ type vertex struct {
 	lastDelay float64
 	// hasLostMessage is true once a child has not got a message through this member.
 	hasLostMessage bool
+	// isPromoted is true once this member has become a child of the root because all forwarders seemed to fail it.
+	isPromoted bool
 	// delays is indexed by parent.
 	delays map[int]meanDelay
 }
@@ -128,11 +130,14 @@ func (t *topology) findParent(member int) (parent int, delay float64) {
 
 // estimateDelay returns the mean delay of member through parent, which is 0 for an untried one. But no member
 // tries a parent that has lost a message and serves few, unless its own fails. Faulty children can cause only the loss.
+// Any faulty member can have itself promoted, so one that serves nobody is tried only after the other forwarders.
 func (t *topology) estimateDelay(member, parent int) float64 {
 	mean, isTried := t.vertices[member].delays[parent]
 	switch candidate := &t.vertices[parent]; {
 	case !isTried && candidate.hasLostMessage && candidate.servedChildCount < t.shape.Fanout/2:
 		return failureDelay
+	case !isTried && candidate.isPromoted && candidate.servedChildCount == 0:
+		return failureDelay * 3 / 4
 	case mean.value < switchMargin:
 		return 0
 	}
@@ -164,6 +169,7 @@ func (t *topology) recordDelay(member, parent int, delay float64, isConfirmed bo
 	case isConfirmed && leastDelay >= failureDelay && isBetter(vertex.delays[t.root].value, leastDelay) && t.makeRoomAtRoot():
 		// Every forwarder has failed member. As a child of the root it can serve the others that they fail.
 		t.moveMember(member, t.root)
+		vertex.isPromoted = true
 	case isBetter(nextDelay, mean.value):
 		t.moveMember(member, next)
 		t.hasChanged = t.hasChanged || isConfirmed
