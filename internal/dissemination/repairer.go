@@ -153,7 +153,7 @@ func (r *repairer) recordReceipt(now time.Duration, member int, received receipt
 	if tracked.repairCount == 0 {
 		// The first f receipts may be forged. Faulty members cannot lower a quorum's time, and one loss raises only one of the two.
 		recent := r.quorumTimes[tracked.defersReceipts]
-		tracked.timeout = max(tracked.timeout, min(recent[0], recent[1], r.roster.Limits.BlockLifetime/3)*3/2)
+		tracked.timeout = max(tracked.timeout, min(recent[0], recent[1], r.roster.Limits.BlockLifetime/4)+r.slack)
 	}
 	return sender.isLost
 }
