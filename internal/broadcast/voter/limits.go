@@ -25,8 +25,11 @@ const (
 )
 
 type senderLimits struct {
-	byteRate, openingRate, restampRate, rivalRate ratelimit.Bucket
-	// restampRate is charged for the links up to restampedHeight.
+	byteRate, openingRate, rivalRate ratelimit.Bucket
+	// restampDebt counts the restamps of the links up to restampedHeight, as of restampedAt. Each RelayTimeout repays one.
+	// As a duration, the debt from a longer timeout would exceed the burst of a shorter one.
+	restampDebt     float64
+	restampedAt     time.Duration
 	restampedHeight uint64
 	// Until claimedUntil, the group's relay is not privileged while claimedHeight, which the sender has proposed itself, is undelivered.
 	claimedHeight uint64
@@ -36,7 +39,7 @@ type senderLimits struct {
 // StartTerm gives a new relay what its predecessor has used or forfeited.
 func (v *Voter) StartTerm() {
 	for sender := range v.limits {
-		v.limits[sender].claimedUntil, v.limits[sender].restampRate = 0, ratelimit.Bucket{}
+		v.limits[sender].claimedUntil, v.limits[sender].restampDebt = 0, 0
 	}
 	for _, pending := range v.pending {
 		pending.isOfEarlierTerm = true
@@ -68,11 +71,18 @@ func (v *Voter) admitsRestamp(block *wire.Block, stream *stream, height uint64) 
 	member, limits := v.state.member, &v.limits[stream.sender]
 	// A delivery excludes the hidden certificates of its height.
 	if limits.restampedHeight <= stream.delivered.Height {
-		limits.restampRate = ratelimit.Bucket{}
+		limits.restampDebt = 0
 	}
 	limits.restampedHeight = max(limits.restampedHeight, height)
-	return block.Header.Relay == stream.sender ||
-		limits.restampRate.TryCharge(member.Now.Counter, member.RelayTimeout, restampBurst*member.RelayTimeout)
+	if block.Header.Relay == stream.sender {
+		return true
+	}
+	debt := max(0, limits.restampDebt-float64(member.Now.Counter-limits.restampedAt)/float64(member.RelayTimeout)) + 1
+	if debt > restampBurst {
+		return false
+	}
+	limits.restampDebt, limits.restampedAt = debt, member.Now.Counter
+	return true
 }
 
 // CanPropose reports whether this member would echo its own fresh link of sender.

@@ -155,6 +155,18 @@ func TestRestampsOfTheRelayAreLimited(t *testing.T) {
 	roletest.RequireBetween(t, "restamp count after a delivery", countRestamps(roletest.Relay), restampBurst, restampBurst+2)
 }
 
+func TestRestampBurstOutlastsAFallOfTheRelayTimeout(t *testing.T) {
+	node, root := startNode(t)
+	link := node.requireEcho(node.buildLink(root), true)
+	node.Member.RelayTimeout = 2 * time.Second
+	for range restampBurst {
+		node.AdvanceTime(1)
+		echoCount := node.countEchoes(roletest.Relay, node.stampChain(node.GetTime(), root, link.Subject)...)
+		roletest.RequireEqual(t, fmt.Sprint("echo count at a timeout of ", node.Member.RelayTimeout), echoCount, 1)
+		node.Member.RelayTimeout /= 4
+	}
+}
+
 func TestEchoesPauseAfterTheSecondReplacementOfALock(t *testing.T) {
 	node, root := startNode(t)
 	node.lock(node.buildLink(root))
