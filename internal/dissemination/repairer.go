@@ -227,7 +227,8 @@ func (r *repairer) runRepairs(now time.Duration, send func(*flight, []branch)) {
 		tracked.timeout = (now - tracked.sentAt) / time.Duration(tracked.repairCount)
 		if tracked.receiptCount <= r.roster.GetFaultBound() {
 			// The timeout may rest on forged receipts alone, so the time to the next repair doubles.
-			tracked.timeout = max(tracked.timeout, min(2*(now-tracked.sentAt)/time.Duration(tracked.repairCount+1), r.roster.Limits.BlockLifetime/2))
+			doubled := 2 * (now - tracked.sentAt) / time.Duration(tracked.repairCount+1)
+			tracked.timeout = max(tracked.timeout, min(doubled, r.roster.Limits.BlockLifetime/2))
 		}
 	}
 	r.recordDelays()
