@@ -33,3 +33,10 @@ Not built: ignoring receipts that are provably false, such as those with a hold 
 | Before | 669, 956, and once 31% refusals | 7, 10, 25 |
 | The timeouts alone | 531, 153 | 7, 5 |
 | Also the promotions, with the factor 1.5 | 68, 181, 199 | 0, 5, 2 |
+| The final rules | 63, 94 | 1, 2 |
+
+No run with the new rules had a refusal. In the run with 94, the first two seconds had the changes of relay, and each later one had a p99 of 36 to 61.
+The 20 faulty processes took 6.9 cores there, or 0.35 each, and the 41 honest ones 12.4, or 0.30 each. A node of `steady` takes 0.32, so the attack itself adds about 0.6 cores at the liars.
+
+`byzantine-mixed` showed no difference beyond the noise. Three alternating pairs had a p99 of 326, 72 and 232 before, and 145, 93 and 172 after.
+Two earlier pairs, beside compilations and tests, had 151 and 248 before, and 519 and 298 after. An idle machine must still confirm that.
