@@ -71,16 +71,20 @@ func TestIDThatOneMemberStoresIsNotNewAfterALoss(t *testing.T) {
 	retained := loseEarliestLinks(t, c, sender)
 	kept := retained[0]
 	declareLosses(t, c)
-	signalNodes(syscall.SIGSTOP, holder)
-	// The sender may have fetched the record from the holder by now.
-	if retry := sender.sendRequest("/v1/bulletins?timeout=4s", encodeJSON(object{"id": kept.ID, "body": "x"})); !retry.isRefusal() {
-		checkEqual(t, "retry while the only holder is paused", decodeResponse[record](t, retry, http.StatusOK), kept)
+	retryWithoutHolder := func() {
+		signalNodes(syscall.SIGSTOP, holder)
+		defer signalNodes(syscall.SIGCONT, holder)
+		// The sender may have fetched the record from the holder by now.
+		if retry := sender.sendRequest("/v1/bulletins?timeout=4s", encodeJSON(object{"id": kept.ID, "body": "x"})); !retry.isRefusal() {
+			checkEqual(t, "retry while the only holder is paused", decodeResponse[record](t, retry, http.StatusOK), kept)
+		}
 	}
-	signalNodes(syscall.SIGCONT, holder)
+	retryWithoutHolder()
 
 	// The emptied sender is ready before it has fetched its own skipped links above the gap.
 	wipeNode(t, &cluster{}, sender)
 	waitUntilReady(t, c.nodes...)
+	retryWithoutHolder()
 	sender.waitForRecords(t, retained...)
 	killNodes(holder)
 	checkEqual(t, "retry of a retained id", sender.publishBulletin(t, object{"id": kept.ID, "body": "x"}, http.StatusOK), kept)
