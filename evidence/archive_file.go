@@ -19,6 +19,21 @@ import (
 // NewArchiveWriter is NewExportWriter for an archive file of f's epoch with ranges. The evidence in it needs
 // no exporter, and a node may lack its key of an earlier epoch, so the file's signature is zero.
 func (f *RosterFile) NewArchiveWriter(output io.Writer, ranges []SequenceRange) (*ExportWriter, error) {
+	return f.newArchiveWriter(output, ExportManifest{Ranges: ranges, IsArchive: true})
+}
+
+// WriteCheckpointFile writes an archive file of f's epoch that has checkpoint, without its PinProof, and no link.
+func (f *RosterFile) WriteCheckpointFile(output io.Writer, checkpoint *Checkpoint) error {
+	period := &CheckpointPeriod{End: &Checkpoint{CheckpointStatement: checkpoint.CheckpointStatement, Signatures: checkpoint.Signatures}}
+	ranges := make([]SequenceRange, len(f.Roster.Members))
+	writer, err := f.newArchiveWriter(output, ExportManifest{Ranges: ranges, IsArchive: true, Period: period})
+	if err != nil {
+		return err
+	}
+	return writer.Close()
+}
+
+func (f *RosterFile) newArchiveWriter(output io.Writer, manifest ExportManifest) (*ExportWriter, error) {
 	if f.Predecessor != nil {
 		_, err := f.writeRosters(output, TagEpochArchive)
 		if err == nil {
@@ -28,7 +43,7 @@ func (f *RosterFile) NewArchiveWriter(output io.Writer, ranges []SequenceRange) 
 			return nil, err
 		}
 	}
-	return f.Roster.NewExportWriter(output, ExportManifest{Ranges: ranges, IsArchive: true}, zeroSigner{})
+	return f.Roster.NewExportWriter(output, manifest, zeroSigner{})
 }
 
 // readArchiveRosters reads up to the export of an archive file. It returns its rosters, which are nil in epoch 1, and their size.
@@ -55,7 +70,7 @@ func readArchiveRosters(input *bufio.Reader) (forms []RosterJSON, size int64, er
 	return forms, bodies.frames.offset, nil
 }
 
-func (f *RosterFile) verifyEpochArchive(input *bufio.Reader, visit func(*Roster, *ExportedBulletin) error) ([]ExportPart, error) {
+func (f *RosterFile) verifyEpochArchive(input *bufio.Reader, visit exportVisitor) ([]ExportPart, error) {
 	_, rosterDigest := peekStart(input)
 	forms, _, err := readArchiveRosters(input)
 	if err != nil {

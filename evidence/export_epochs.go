@@ -43,12 +43,23 @@ type ExportPart struct {
 	earlierSequences map[string]uint64
 }
 
+// exportVisitor receives the links of each segment, and then its bulletins. Either function may be nil.
+type exportVisitor struct {
+	visitLink     func(*Roster, *ExportManifest, *Link)
+	visitBulletin func(*Roster, *ExportedBulletin) error
+}
+
 // verifyPart verifies an export of roster's epoch. f has that epoch, and every earlier closing.
 func (f *RosterFile) verifyPart(
-	input io.Reader, roster *Roster, visit func(*Roster, *ExportedBulletin) error, verifyEnd func(*frameReader, *ExportManifest) error,
+	input io.Reader, roster *Roster, visit exportVisitor, verifyEnd func(*frameReader, *ExportManifest) error,
 ) (*ExportPart, error) {
-	visitPart := func(bulletin *ExportedBulletin) error { return visit(roster, bulletin) }
-	part, err := f.findScope(roster.digest).verifyExport(input, visitPart, verifyEnd)
+	var visitPart func(*ExportedBulletin) error
+	if visit.visitBulletin != nil {
+		visitPart = func(bulletin *ExportedBulletin) error { return visit.visitBulletin(roster, bulletin) }
+	}
+	scope := *f.findScope(roster.digest)
+	scope.visitLink = visit.visitLink
+	part, err := scope.verifyExport(input, visitPart, verifyEnd)
 	if err == nil {
 		file := f.FindEpoch(roster.Epoch)
 		part.previousClosing, part.earlierSequences = file.PreviousClosing, file.listEarlierSequences()
@@ -164,7 +175,7 @@ func (r *frameBodyReader) Read(buffer []byte) (int, error) {
 // bulletins are within every closing that f has. visit gets the roster of the bulletin's epoch. The caller has verified f.
 // If f has the closing of the last part's epoch, that part's CompleteThrough ends there.
 func (f *RosterFile) VerifyExport(input io.Reader, visit func(*Roster, *ExportedBulletin) error) ([]ExportPart, error) {
-	parts, err := f.verifyAnyExport(input, visit)
+	parts, err := f.verifyAnyExport(input, exportVisitor{visitBulletin: visit})
 	if err != nil {
 		return nil, err
 	}
@@ -177,7 +188,7 @@ func (f *RosterFile) VerifyExport(input io.Reader, visit func(*Roster, *Exported
 	return parts, nil
 }
 
-func (f *RosterFile) verifyAnyExport(input io.Reader, visit func(*Roster, *ExportedBulletin) error) ([]ExportPart, error) {
+func (f *RosterFile) verifyAnyExport(input io.Reader, visit exportVisitor) ([]ExportPart, error) {
 	buffered := bufio.NewReader(input)
 	start, rosterDigest := peekStart(buffered)
 	if hasDomain(start, TagEpochArchive) {
@@ -225,7 +236,7 @@ func openFrameBodies(input *bufio.Reader) (*frameBodyReader, error) {
 }
 
 func (f *RosterFile) verifyOneEpoch(
-	input io.Reader, rosterDigest Digest, visit func(*Roster, *ExportedBulletin) error,
+	input io.Reader, rosterDigest Digest, visit exportVisitor,
 ) ([]ExportPart, error) {
 	roster := f.FindRoster(rosterDigest)
 	// Only the closings have the sequences of former members, without which no omission of theirs shows.
@@ -241,7 +252,7 @@ func (f *RosterFile) verifyOneEpoch(
 }
 
 func (f *RosterFile) verifyExportParts(
-	input *frameBodyReader, rosterDigest Digest, visit func(*Roster, *ExportedBulletin) error,
+	input *frameBodyReader, rosterDigest Digest, visit exportVisitor,
 ) (parts []ExportPart, err error) {
 	forms, err := readEvidenceRosters(input)
 	if err != nil {

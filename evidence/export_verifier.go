@@ -68,7 +68,7 @@ func (s *epochScope) verifyExport(
 		return nil, fmt.Errorf("manifest: %w", err)
 	}
 	verifier := &exportVerifier{
-		roster: r, manifest: &manifest, coverage: r.newExportCoverage(&manifest), visit: visit,
+		roster: r, manifest: &manifest, coverage: r.newExportCoverage(&manifest), visit: visit, visitLink: s.visitLink,
 		confirmedSequences: make([]uint64, len(r.Members)),
 	}
 	if s.epochs != nil {
@@ -95,6 +95,10 @@ func (s *epochScope) verifyExport(
 }
 
 func (r *Roster) readExportStart(frames *frameReader) (ExportManifest, error) {
+	return r.readManifest(frames, r.VerifyCheckpoint)
+}
+
+func (r *Roster) readManifest(frames *frameReader, verifyCheckpoint func(*Checkpoint) error) (ExportManifest, error) {
 	domain, err := frames.readBytes(len(appendDomain(nil, TagExport)))
 	if err != nil || !IsExport(domain) {
 		return ExportManifest{}, errors.Join(fmt.Errorf("%w: file does not start like an export", ErrUnreadable), err)
@@ -121,7 +125,7 @@ func (r *Roster) readExportStart(frames *frameReader) (ExportManifest, error) {
 	manifest, err := r.parseManifest(version, frame.body)
 	for _, checkpoint := range manifest.Period.listCheckpoints() {
 		if err == nil {
-			err = r.VerifyCheckpoint(checkpoint)
+			err = verifyCheckpoint(checkpoint)
 		}
 	}
 	if err == nil {
@@ -135,6 +139,8 @@ type exportVerifier struct {
 	manifest *ExportManifest
 	coverage *exportCoverage
 	visit    func(*ExportedBulletin) error
+	// visitLink may be nil.
+	visitLink func(*Roster, *ExportManifest, *Link)
 	// confirmedSequences has the last sequence of each sender's last link with a confirmation certificate.
 	confirmedSequences []uint64
 }
@@ -187,6 +193,9 @@ func (v *exportVerifier) consumeSegment(segment *exportSegment) error {
 	for _, delivery := range segment.deliveries {
 		if err := v.coverage.addDelivery(delivery); err != nil {
 			return segment.frame.addLocation(err)
+		}
+		if v.visitLink != nil {
+			v.visitLink(v.roster, v.manifest, delivery.Link)
 		}
 		if v.manifest.Version > 1 && v.roster.IsConfirmed(delivery) {
 			v.confirmedSequences[delivery.Ready.Sender] = delivery.GetHead().LastSequence

@@ -217,7 +217,9 @@ func decodeEvidenceRoster(predecessor *RosterFile, form *RosterJSON) (*RosterFil
 
 // epochScope is a roster with the closings that bound its links.
 type epochScope struct {
-	roster *Roster
+	// visitLink is nil, or as in exportVisitor.
+	visitLink func(*Roster, *ExportManifest, *Link)
+	roster    *Roster
 	// starts is a result of ComputeStartSequences, and closing ends the epoch. Either is nil if unknown.
 	starts  []uint64
 	closing *Closing

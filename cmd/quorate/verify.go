@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -19,26 +20,31 @@ type verifyFlags struct {
 	rosterPath, cutoff       string
 	isJSON, isCSV, listsRows bool
 	requiresComplete         bool
+	period                   timeRangeFlags
 }
 
 func newVerifyCommand() *cobra.Command {
 	var flags verifyFlags
 	command := &cobra.Command{
-		Use:   "verify --roster FILE PATH",
+		Use:   "verify --roster FILE PATH...",
 		Short: "Check a proof, an export or a synchronization log offline",
 		Long: `Check a file of evidence against the roster, and report what it proves. The file is the proof of
 one bulletin, an export, a synchronization log or a proof of equivocation; "-" is standard input.
 Proofs, exports and logs lead from the first roster to their own, so the roster of any epoch serves.
 The command uses no network and no clock.
 
+With --require-complete, --from-time and --to-time, each PATH is an export or a directory, such as
+a node's archive_dir. Together they must prove that they omit no bulletin of that period.
+
 Exit codes: 0 valid, 1 invalid, 2 usage error, unreadable input, unknown format version or a roster of another branch.
 The rows of --list and --csv are printed while the file is read: rely on them only after exit code 0.`,
 		Example: `  quorate verify --roster roster.json proof.json
   quorate verify --roster roster.json --cutoff 2027-01-06T16:00:00+01:00 day.export
-  quorate verify --roster roster.json --csv day.export > day.csv`,
-		Args: cobra.ExactArgs(1),
+  quorate verify --roster roster.json --csv day.export > day.csv
+  quorate verify --roster roster.json --require-complete --from-time 2027-01-06 --to-time 2027-01-06 /mnt/archive`,
+		Args: cobra.MinimumNArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
-			return runVerify(command, &flags, arguments[0])
+			return runVerify(command, &flags, arguments)
 		},
 	}
 	command.Flags().StringVar(&flags.rosterPath, "roster", "", "the signed roster `FILE`")
@@ -50,6 +56,8 @@ The rows of --list and --csv are printed while the file is read: rely on them on
 		"also print each bulletin of an export, reading of a log, or witness of a proof")
 	command.Flags().BoolVar(&flags.isJSON, "json", false, "print one JSON object a line; the last line is the summary")
 	command.Flags().BoolVar(&flags.isCSV, "csv", false, "print a table for a spreadsheet, in place of the summary")
+	command.Flags().StringVar(&flags.period.from, "from-time", "", "with --require-complete: the first `TIME` of the required period")
+	command.Flags().StringVar(&flags.period.to, "to-time", "", "with --require-complete: its last `TIME`; a date is the whole day in UTC")
 	command.MarkFlagsMutuallyExclusive("json", "csv")
 	requireFlags(command, "roster")
 	return command
@@ -88,7 +96,7 @@ func readAuditorRoster(path string) (*evidence.RosterFile, error) {
 	return file, nil
 }
 
-func runVerify(command *cobra.Command, flags *verifyFlags, path string) error {
+func runVerify(command *cobra.Command, flags *verifyFlags, paths []string) error {
 	options, err := flags.buildOptions(command.Flags().Changed("cutoff"))
 	if err != nil {
 		return newUsageError(err)
@@ -101,6 +109,25 @@ func runVerify(command *cobra.Command, flags *verifyFlags, path string) error {
 	if err := rosterFile.Verify(); err != nil {
 		return fmt.Errorf("INVALID: %s: %w", flags.rosterPath, err)
 	}
+	subject := strings.Join(paths, ", ")
+	switch {
+	case command.Flags().Changed("from-time") || command.Flags().Changed("to-time"):
+		if len(paths) > 1 {
+			subject = fmt.Sprintf("%d paths", len(paths))
+		}
+		err = verifyPeriod(command, flags, rosterFile, paths, options)
+	case len(paths) > 1 || isDirectory(paths[0]):
+		err = newUsageError(errors.New("a directory or several files need --require-complete, --from-time and --to-time"))
+	default:
+		err = verifyFile(command, rosterFile, paths[0], options)
+	}
+	if err == nil && flags.isCSV {
+		fmt.Fprintf(command.ErrOrStderr(), "VALID: %s, under roster %s\n", subject, rosterFile.Roster.GetDigest())
+	}
+	return err
+}
+
+func verifyFile(command *cobra.Command, rosterFile *evidence.RosterFile, path string, options report.Options) (err error) {
 	input := io.NopCloser(command.InOrStdin())
 	if path != "-" {
 		if input, err = os.Open(path); err != nil {
@@ -108,16 +135,17 @@ func runVerify(command *cobra.Command, flags *verifyFlags, path string) error {
 		}
 	}
 	defer input.Close()
+	return convertVerdict(path+": ", report.Verify(command.OutOrStdout(), rosterFile, input, options))
+}
 
-	switch err := report.Verify(command.OutOrStdout(), rosterFile, input, options); {
+// convertVerdict gives an error of package report its exit code, and starts its text with prefix.
+func convertVerdict(prefix string, err error) error {
+	switch {
 	case errors.Is(err, evidence.ErrUnreadable), errors.Is(err, evidence.ErrUnknownFormatVersion), errors.Is(err, evidence.ErrOtherBranch),
 		errors.Is(err, report.ErrOutput), errors.Is(err, report.ErrNoBulletins):
-		return newUsageError(fmt.Errorf("%s: %s", path, report.FormatError(err)))
+		return newUsageError(errors.New(prefix + report.FormatError(err)))
 	case err != nil:
-		return fmt.Errorf("INVALID: %s: %s", path, report.FormatError(err))
-	}
-	if flags.isCSV {
-		fmt.Fprintf(command.ErrOrStderr(), "VALID: %s, under roster %s\n", path, rosterFile.Roster.GetDigest())
+		return fmt.Errorf("INVALID: %s%s", prefix, report.FormatError(err))
 	}
 	return nil
 }

@@ -5,6 +5,9 @@ import (
 	"time"
 
 	"github.com/hillcrest-clearing/quorate/evidence"
+	"github.com/hillcrest-clearing/quorate/internal/checkpoint"
+	"github.com/hillcrest-clearing/quorate/internal/checkpointstore"
+	"github.com/hillcrest-clearing/quorate/internal/disk"
 	"github.com/hillcrest-clearing/quorate/internal/history"
 	"github.com/hillcrest-clearing/quorate/internal/store"
 	"github.com/hillcrest-clearing/quorate/internal/wait"
@@ -40,13 +43,25 @@ func (n *Node) runMaintenance(ctx context.Context, failure string, maintain func
 
 // runRetention moves closed periods to archive_dir. Without trusted time no period ends, and it only restores files.
 func (n *Node) runRetention(ctx context.Context) {
+	const timeout = 5 * time.Second
+	checkpoints := &checkpointstore.Archiver{
+		FS: disk.NewTimeoutFS(disk.OS, timeout, timeout), Directory: n.settings.ArchiveDirectory,
+		Rosters: n.history.ListParts()[n.roster.Epoch-1].File,
+		Find: func(search checkpoint.Search) (*evidence.Checkpoint, *history.Part) {
+			return n.getCheckpointStore().FindCheckpoint(search, n.roster.Epoch)
+		},
+	}
 	n.runMaintenance(ctx, "archive_dir is not up to date: the node tries again each second", func(part *history.Part) error {
 		now, hasTime := n.timekeeper.GetInterval()
 		if !hasTime {
 			now.Earliest = 0
 		}
 		n.backfiller.proveUncheckedLink(ctx, part)
-		return part.Store.ArchivePeriods(ctx, now.Earliest, n.newFetchFunc(part))
+		err := part.Store.ArchivePeriods(ctx, now.Earliest, n.newFetchFunc(part))
+		if err != nil || !hasTime || checkpoints.Directory == "" || part.Store != n.store {
+			return err
+		}
+		return checkpoints.CopyNextHours(now.Earliest)
 	})
 }
 

@@ -63,10 +63,9 @@ func (s senderRows) findRow(roster *evidence.Roster, record *evidence.Record) *s
 	return added
 }
 
-func (r *reporter) verifyExport(input io.Reader) (findings, error) {
-	r.writeCSVHeader(bulletinColumns)
-	senders := senderRows{}
-	parts, err := r.trusted.VerifyExport(input, func(roster *evidence.Roster, bulletin *evidence.ExportedBulletin) error {
+// newBulletinVisitor returns a function that adds a bulletin to senders, and writes its row.
+func (r *reporter) newBulletinVisitor(senders senderRows) func(*evidence.Roster, *evidence.ExportedBulletin) error {
+	return func(roster *evidence.Roster, bulletin *evidence.ExportedBulletin) error {
 		r.roster = roster
 		sender := senders.findRow(roster, &bulletin.Record)
 		sender.addRecord(&bulletin.Record)
@@ -77,7 +76,13 @@ func (r *reporter) verifyExport(input io.Reader) (findings, error) {
 			return nil
 		}
 		return r.writeRow(r.newBulletinRow(bulletin))
-	})
+	}
+}
+
+func (r *reporter) verifyExport(input io.Reader) (findings, error) {
+	r.writeCSVHeader(bulletinColumns)
+	senders := senderRows{}
+	parts, err := r.trusted.VerifyExport(input, r.newBulletinVisitor(senders))
 	if err != nil {
 		return nil, err
 	}
@@ -221,7 +226,7 @@ func (e *exportFindings) writeText(page *page) {
 		page.writeParagraph("The exporter states that its selection has every bulletin that an honest member had delivered by then.")
 	}
 	if len(e.Senders) > 0 {
-		e.writeSenders(page)
+		writeSenders(page, e.Senders)
 	}
 	if e.unconfirmedCount > 0 {
 		page.writeHeading("Certified, but not proven to be confirmed")
@@ -240,10 +245,10 @@ func (e *exportFindings) writeText(page *page) {
 	page.writeLimitations(e.NotProven)
 }
 
-func (e *exportFindings) writeSenders(page *page) {
+func writeSenders(page *page, senders []*senderCoverage) {
 	page.writeHeading("Senders (times in UTC)")
 	table := [][]string{{"Sender", "Sequences", "Earliest", "Latest", "Legal name"}}
-	for _, sender := range e.Senders {
+	for _, sender := range senders {
 		table = append(table, []string{
 			sender.Name, formatSequences(sender.FirstSequence, sender.LastSequence),
 			sender.Earliest.String(), sender.Latest.String(), terminal.Escape(sender.LegalName),

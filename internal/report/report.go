@@ -72,6 +72,7 @@ type summary struct {
 	Cutoff       *evidence.Time        `json:"cutoff,omitzero"`
 	Proof        *proofFindings        `json:"proof,omitzero"`
 	Export       *exportFindings       `json:"export,omitzero"`
+	Period       *periodFindings       `json:"period,omitzero"`
 	SyncLog      *syncLogFindings      `json:"synchronization_log,omitzero"`
 	Equivocation *equivocationFindings `json:"equivocation,omitzero"`
 }
@@ -103,13 +104,23 @@ type reporter struct {
 // Verify verifies the evidence in input against trusted, writes the report to output, and returns the
 // verifier's error. Rows are written before the verdict is known, and are proven only if the error is nil.
 func Verify(output io.Writer, trusted *evidence.RosterFile, input io.Reader, options Options) error {
-	r := &reporter{Options: options, trusted: trusted, roster: trusted.Roster, output: bufio.NewWriterSize(output, 64<<10)}
-	r.csv = csv.NewWriter(r.output)
-	r.summary = summary{Cutoff: options.Cutoff, Roster: newRosterFacts(trusted.Roster)}
+	r := newReporter(output, trusted, options)
 	result, verdict := r.verifyInput(bufio.NewReader(input))
 	if verdict == nil && options.RequiresComplete {
 		verdict = r.requireCompleteness()
 	}
+	return r.finishReport(result, verdict)
+}
+
+func newReporter(output io.Writer, trusted *evidence.RosterFile, options Options) *reporter {
+	r := &reporter{Options: options, trusted: trusted, roster: trusted.Roster, output: bufio.NewWriterSize(output, 64<<10)}
+	r.csv = csv.NewWriter(r.output)
+	r.summary = summary{Cutoff: options.Cutoff, Roster: newRosterFacts(trusted.Roster)}
+	return r
+}
+
+// finishReport writes the summary, and returns verdict unless that fails.
+func (r *reporter) finishReport(result findings, verdict error) error {
 	if err := r.writeSummary(result, verdict); err != nil {
 		return fmt.Errorf("%w: %w", ErrOutput, err)
 	}

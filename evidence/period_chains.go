@@ -1,0 +1,125 @@
+package evidence
+
+import (
+	"cmp"
+	"fmt"
+	"math"
+	"slices"
+)
+
+// periodChain follows one sender's links of one epoch, from its head at the start of a period to that at the end.
+// A zero digest in either head is unknown: its height is 0, or its checkpoint is of an earlier release.
+type periodChain struct {
+	// sequences has the bulletins between the two heads.
+	sequences    SenderRange
+	reached, end Position
+	// visitedSequence is that of the last bulletin that the caller has received.
+	visitedSequence uint64
+	// held has the sender's sequences in the valid files of the epoch.
+	held []SenderRange
+}
+
+// periodChains has, by roster digest, the chain of each member.
+type periodChains map[Digest][]*periodChain
+
+func getCheckpointHead(checkpoint *Checkpoint, sender int) Position {
+	if checkpoint.Digests == nil {
+		return Position{Height: checkpoint.Lengths[sender].Height, LastSequence: checkpoint.Lengths[sender].LastSequence}
+	}
+	return checkpoint.GetHead(sender)
+}
+
+// newPeriodChains returns the chains up to end. start is nil for a period that begins with the first bulletin.
+func newPeriodChains(start, end *periodBound) (periodChains, []*Roster) {
+	chains, epochs := periodChains{}, end.part.epochs
+	var rosters []*Roster
+	for _, file := range epochs.ListEpochs() {
+		roster := file.Roster
+		if roster.Epoch > end.part.Roster.Epoch || start != nil && roster.Epoch < start.part.Roster.Epoch {
+			continue
+		}
+		rosters = append(rosters, roster)
+		earlierSequences := file.listEarlierSequences()
+		for sender, member := range roster.Members {
+			chain := &periodChain{reached: Position{LastSequence: earlierSequences[member.Name]}}
+			if start != nil && roster.Epoch == start.part.Roster.Epoch {
+				chain.reached = getCheckpointHead(start.checkpoint, sender)
+			}
+			if roster.Epoch == end.part.Roster.Epoch {
+				chain.end = getCheckpointHead(end.checkpoint, sender)
+			} else {
+				chain.end = epochs.FindClosing(roster.Epoch).Heads[sender]
+			}
+			chain.sequences = SenderRange{member.Name, SequenceRange{First: chain.reached.LastSequence + 1, Last: chain.end.LastSequence}}
+			chain.visitedSequence = chain.reached.LastSequence
+			chains[roster.digest] = append(chains[roster.digest], chain)
+		}
+	}
+	return chains, rosters
+}
+
+func matchDigests(first, second Digest) bool {
+	return first == second || first == Digest{} || second == Digest{}
+}
+
+func (c *periodChain) isComplete() bool {
+	return c.reached.Height == c.end.Height && (c.end.Height == 0 || matchDigests(c.reached.Digest, c.end.Digest))
+}
+
+// addLink advances c if link is its next one. A batch counts only in a file whose range, sequences, has all its bulletins.
+func (c *periodChain) addLink(link *Link, sequences SequenceRange) {
+	batch := link.GetBatch()
+	if c.reached.Height < c.end.Height && link.Ready.Height == c.reached.Height+1 &&
+		(c.reached.Digest == Digest{} || link.Ready.Predecessor == c.reached.Digest) &&
+		(batch == nil || sequences.Contains(batch.FirstSequence) && sequences.Contains(batch.GetLastSequence())) {
+		c.reached = link.GetHead().Position
+	}
+}
+
+// computeDistance returns how many sequences the bulletins of part are from those of the period: 0 if it has one of them, and
+// math.MaxUint64 in another epoch. A part without bulletins can have opening entries of any time.
+func (c periodChains) computeDistance(part *ExportPart) uint64 {
+	distance := uint64(math.MaxUint64)
+	for sender, chain := range c[part.Roster.digest] {
+		held, required := part.Manifest.Ranges[sender], chain.sequences
+		switch {
+		case held.GetCount() == 0:
+			if part.Manifest.Period == nil && part.Manifest.CountBulletins() == 0 {
+				return 1
+			}
+		case held.Last < required.First:
+			distance = min(distance, required.First-held.Last)
+		case held.First > required.Last:
+			distance = min(distance, held.First-required.Last)
+		default:
+			return 0
+		}
+	}
+	return distance
+}
+
+// listMissing returns the sequences of rosters' epochs that no valid file has.
+func (c periodChains) listMissing(rosters []*Roster) (missing []SenderRange) {
+	for _, roster := range rosters {
+		for _, chain := range c[roster.digest] {
+			slices.SortFunc(chain.held, func(first, second SenderRange) int { return cmp.Compare(first.First, second.First) })
+			missing = append(missing, subtractRanges([]SenderRange{chain.sequences}, chain.held)...)
+		}
+	}
+	return missing
+}
+
+// requireConnected returns an error for the first chain that has not reached its end.
+func (c periodChains) requireConnected(rosters []*Roster) error {
+	for _, roster := range rosters {
+		for _, chain := range c[roster.digest] {
+			if !chain.isComplete() {
+				return fmt.Errorf("no file continues the chain of %s in epoch %d from sequence %d (height %d) to sequence %d (height %d): "+
+					"a file with an opening entry is missing, or a file is of a history that a restore has discarded",
+					chain.sequences.Sender, roster.Epoch, chain.reached.LastSequence, chain.reached.Height,
+					chain.end.LastSequence, chain.end.Height)
+			}
+		}
+	}
+	return nil
+}
