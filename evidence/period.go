@@ -194,7 +194,8 @@ func (v *periodVerifier) selectCheckpoints() error {
 	} else if start != nil && start.part.Roster.Epoch > end.part.Roster.Epoch {
 		return fmt.Errorf("%s starts the period in epoch %d, but %s ends it in epoch %d",
 			start.file.path, start.part.Roster.Epoch, end.file.path, end.part.Roster.Epoch)
-	} else if start != nil {
+	}
+	if start != nil {
 		v.result.After = &start.instant
 	}
 	v.result.DeliveredBy, v.result.ReleasedBy = end.instant, end.instant.Add(-end.part.Roster.Limits.BlockLifetime)

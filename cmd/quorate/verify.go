@@ -19,6 +19,7 @@ import (
 type verifyFlags struct {
 	rosterPath, cutoff       string
 	isJSON, isCSV, listsRows bool
+	comparesProofs           bool
 	requiresComplete         bool
 	period                   timeRangeFlags
 }
@@ -58,6 +59,11 @@ The rows of --list and --csv are printed while the file is read: rely on them on
 	command.Flags().BoolVar(&flags.isCSV, "csv", false, "print a table for a spreadsheet, in place of the summary")
 	command.Flags().StringVar(&flags.period.from, "from-time", "", "with --require-complete: the first `TIME` of the required period")
 	command.Flags().StringVar(&flags.period.to, "to-time", "", "with --require-complete: its last `TIME`; a date is the whole day in UTC")
+	command.Flags().BoolVar(&flags.comparesProofs, "compare", false,
+		"verify two proofs, and print whether the first bulletin is before, after or overlapping the second")
+	for _, name := range []string{"cutoff", "require-complete", "list", "csv", "from-time", "to-time"} {
+		command.MarkFlagsMutuallyExclusive("compare", name)
+	}
 	command.MarkFlagsMutuallyExclusive("json", "csv")
 	requireFlags(command, "roster")
 	return command
@@ -111,6 +117,8 @@ func runVerify(command *cobra.Command, flags *verifyFlags, paths []string) error
 	}
 	subject := strings.Join(paths, ", ")
 	switch {
+	case flags.comparesProofs:
+		err = compareProofs(command, rosterFile, paths, options)
 	case command.Flags().Changed("from-time") || command.Flags().Changed("to-time"):
 		if len(paths) > 1 {
 			subject = fmt.Sprintf("%d paths", len(paths))
@@ -125,6 +133,22 @@ func runVerify(command *cobra.Command, flags *verifyFlags, paths []string) error
 		fmt.Fprintf(command.ErrOrStderr(), "VALID: %s, under roster %s\n", subject, rosterFile.Roster.GetDigest())
 	}
 	return err
+}
+
+func compareProofs(command *cobra.Command, rosterFile *evidence.RosterFile, paths []string, options report.Options) error {
+	var inputs [2]report.NamedInput
+	if len(paths) != len(inputs) {
+		return newUsageError(fmt.Errorf("--compare needs 2 proofs, and the number of paths is %d", len(paths)))
+	}
+	for index, path := range paths {
+		file, err := os.Open(path)
+		if err != nil {
+			return newUsageError(err)
+		}
+		defer file.Close()
+		inputs[index] = report.NamedInput{Reader: file, Path: path}
+	}
+	return convertVerdict("", report.CompareProofs(command.OutOrStdout(), rosterFile, inputs, options))
 }
 
 func verifyFile(command *cobra.Command, rosterFile *evidence.RosterFile, path string, options report.Options) (err error) {

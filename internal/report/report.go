@@ -73,6 +73,7 @@ type summary struct {
 	Proof        *proofFindings        `json:"proof,omitzero"`
 	Export       *exportFindings       `json:"export,omitzero"`
 	Period       *periodFindings       `json:"period,omitzero"`
+	Comparison   *comparisonFindings   `json:"comparison,omitzero"`
 	SyncLog      *syncLogFindings      `json:"synchronization_log,omitzero"`
 	Equivocation *equivocationFindings `json:"equivocation,omitzero"`
 }
