@@ -63,3 +63,8 @@ In the steady minute at 1,000, 17.5 of 39 messages were the freeze checks of tim
 
 The backfill messages fit the search for past checkpoints: they had about 20 bytes, and came in single bursts of 1,000 from one member after another. No log of a new group has a checkpoint before the last midnight, so each member asks all others once.
 Those 2 million messages were spread over the first 100 s, in which every run took place. They are now spread over `n²` × 2 ms, which is 1,000 a second by calculation.
+
+## Third cluster
+
+Questions: does the steady minute pass with every answer checked, which the second cluster left open? And what is the p99 of `byzantine-mixed` at 61 members when no member shares its processors, against the third release?
+One machine cannot show the latter, since its members compete for them. Plan: 61 machines of 4 cores for that, and then 100 of 6.
