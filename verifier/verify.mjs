@@ -371,7 +371,8 @@ class Roster {
     /** @type {number} */
     this.protocol = file.protocol ?? 0;
     check(file.protocol === undefined || (Number.isInteger(this.protocol) && this.protocol > 5 && this.protocol < 2 ** 32 && this.isTwoPhase), "protocol is not 6 to 2^32 - 1, or lacks stamp_window_ns");
-    check(!predecessor || this.protocol === predecessor.protocol || (this.isSelfSuccessor && this.protocol > predecessor.protocol), "protocol differs from the predecessor's, except by a self-successor that raises it");
+    const previousProtocol = this.epochs.at(-2)?.protocol ?? this.protocol;
+    check(this.protocol === previousProtocol || (this.isSelfSuccessor && this.protocol > previousProtocol), "protocol differs from the predecessor's, except by a self-successor that raises it");
     if (this.protocol > 0) optionalTerms.push(Buffer.of(4), encodeUint(8, this.protocol));
     this.version = optionalTerms.length > 0 ? 2 : 1;
     this.digest = computeHash(
