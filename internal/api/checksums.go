@@ -19,7 +19,7 @@ import (
 // checksumPollInterval is the period in which a stream looks for the records that its position names, while they are missing.
 const checksumPollInterval = 50 * time.Millisecond
 
-// checksumReadTime is the time after which a pass over the records starts no read, so that a slow disk causes no client's timeout.
+// checksumReadTime is the time after which a pass of comparisons starts no read, so that a slow disk causes no client's timeout.
 const checksumReadTime = 2 * time.Second
 
 // checksumCheck compares the last records that a subscriber has consumed with this node's. A group that lost
@@ -98,15 +98,16 @@ func (s *Server) describeCursor(header http.Header, request *http.Request, query
 }
 
 // listOmittedChecksums returns those that the subscriber lacks: that of a pending comparison,
-// or else that of a record which this node can read within checksumReadTime. It precedes compareRecords.
+// or else that of a record which this node can read. It precedes compareRecords.
+// It has no time limit, since a subscriber that lacks a checksum would miss a rollback of that record.
 func (c *checksumCheck) listOmittedChecksums(ctx context.Context) client.Sequences {
-	omitted, startTime := client.Sequences{}, time.Now()
+	omitted := client.Sequences{}
 	for sender, sequence := range c.omitted {
 		name := c.history.ListSenderNames()[sender]
 		if pending := c.expected[sender]; pending.Sequence == sequence {
 			omitted[name] = pending.Checksum
 			continue
-		} else if len(c.token.ReadTopics) > 0 || time.Since(startTime) > checksumReadTime {
+		} else if len(c.token.ReadTopics) > 0 {
 			continue
 		}
 		if checksum, err := readChecksum(ctx, c.history, sender, sequence); err == nil {

@@ -90,6 +90,18 @@ func TestMismatchThatASlowDiskShowsLateIsReported(t *testing.T) {
 	}
 }
 
+func TestSlowDiskOmitsNoRequestedChecksum(t *testing.T) {
+	t.Parallel()
+	f, position, _ := startSlowDiskFixture(t)
+	request := f.newRequest("GET /v1/stream?after="+position.After.String(), nil)
+	request.Header[client.ChecksumsHeader] = []string{""}
+	response, err := http.DefaultClient.Do(request)
+	requireNoError(t, err)
+	defer response.Body.Close()
+	checksums := requireValue(client.ParseSequences(response.Header.Get(client.ChecksumsHeader)))(t)
+	expectEqual(t, "the number of checksums", len(checksums), memberCount)
+}
+
 // startSlowDiskFixture returns a position after one record of each sender, and the number of slow reads that remain.
 func startSlowDiskFixture(t *testing.T) (*fixture, client.Position, *atomic.Int64) {
 	t.Helper()
