@@ -68,3 +68,6 @@ Those 2 million messages were spread over the first 100 s, in which every run to
 
 Questions: does the steady minute pass with every answer checked, which the second cluster left open? And what is the p99 of `byzantine-mixed` at 61 members when no member shares its processors, against the third release?
 One machine cannot show the latter, since its members compete for them. Plan: 61 machines of 4 cores for that, and then 100 of 6.
+
+**61 members.** Three pairs in turn gave a p50 of 112, 97 and 114 ms against 97, 106 and 115, and a p99 of 318, 557 and 345 against 179, 1,294 and 295. So the gain on one machine does not carry over.
+The intervals are half again as wide. Untested guess: with a round trip of 4 ms and jittery hosts, trusted time is wider than the 8 ms of `stamp_window`, so blocks miss their stamps or voters wait for them, as at 1,000 members.
