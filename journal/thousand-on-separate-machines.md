@@ -71,3 +71,7 @@ One machine cannot show the latter, since its members compete for them. Plan: 61
 
 **61 members.** Three pairs in turn gave a p50 of 112, 97 and 114 ms against 97, 106 and 115, and a p99 of 318, 557 and 345 against 179, 1,294 and 295. So the gain on one machine does not carry over.
 The intervals are half again as wide. Untested guess: with a round trip of 4 ms and jittery hosts, trusted time is wider than the 8 ms of `stamp_window`, so blocks miss their stamps or voters wait for them, as at 1,000 members.
+
+**1,000 members,** at `37c4219`, one checked minute, **failed**. 99.9% were accepted, with no change of relay. Publishes took 818 / 2,010 ms at p50 / p99, and `/v1/time` was 280 ms wide in the median.
+A bulletin cost 34 messages, 1.0 MB and 53 ms of processor time. No record or time was wrong. But three members on one machine fell behind in the first 20 s, and had not caught up a minute after the load,
+so the latency to the slowest member is infinite. Their logs were not kept. The highest node had 342 MiB.
