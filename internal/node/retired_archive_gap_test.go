@@ -1,0 +1,110 @@
+package node
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/hillcrest-clearing/quorate/evidence"
+	"github.com/hillcrest-clearing/quorate/internal/history"
+	"github.com/hillcrest-clearing/quorate/internal/testkit/knownbug"
+	"github.com/hillcrest-clearing/quorate/internal/testkit/testroster"
+)
+
+// checkNoLoss returns an error unless the last member serves the sequences 1 to 29 of member 0 after the recovery.
+func (c *cluster) checkNoLoss() error {
+	c.t.Helper()
+	c.waitForRecovery(c.hosts...)
+	var lostSequences []uint64
+	for sequence := uint64(1); sequence <= 29; sequence++ {
+		c.waitUntil(fmt.Sprint("an answer for sequence ", sequence), func() bool {
+			_, err := c.hosts[3].history.GetRecord(0, sequence)
+			if history.IsLoss(err) {
+				lostSequences = append(lostSequences, sequence)
+			}
+			return err == nil || history.IsLoss(err)
+		})
+	}
+	if len(lostSequences) > 0 {
+		return fmt.Errorf("the sequences %v are declared lost, expected none", lostSequences)
+	}
+	return nil
+}
+
+// The missing file has only links of member 1, so the closing proves each link of member 0.
+func TestRetiredEpochKeepsASenderThatTheMissingFileLacks(t *testing.T) {
+	t.Parallel()
+	for _, renewedNames := range [][]string{nil, {"node-1", "node-2"}} {
+		t.Run(fmt.Sprint(len(renewedNames), " retired keys"), func(t *testing.T) {
+			t.Parallel()
+			c := newCluster(t, 4)
+			links, _ := c.buildLongChain(30)
+			heads, now := make([]evidence.Head, 4), evidence.Time(time.Now().Add(-30*time.Minute).UnixNano())
+			heads[0] = links[29].GetHead()
+			for subject := evidence.Entry(c.SignOpening(1, 1, heads[1])); len(links) < 60; now = now.Add(time.Second) {
+				link := c.Deliver(heads, now, subject)[0].Link
+				links = append(links, evidence.Delivery{Link: link, Certificate: c.Confirm(now, link.Ready)})
+				subject = c.SignBatch(1, heads[1], now, evidence.Content{})
+			}
+			c.archiveLinks(c.hosts[3], links)
+			paths := listExportFiles(c.hosts[3].disk, testArchiveDirectory)
+			missingIndex := slices.IndexFunc(paths, func(path string) bool {
+				span, err := parseSpan(path)
+				return err == nil && span.Contains(45)
+			})
+			c.requireNoError(c.hosts[3].disk.Remove(paths[missingIndex]))
+			first := testroster.Epoch{Group: c.Group, File: c.NewRosterFile()}
+			ends := first.GetStartHeads()
+			ends[0], ends[1] = links[29].GetHead(), links[59].GetHead()
+			second := first.Adopt(first.NewSuccessor(nil, renewedNames), ends, evidence.Time(time.Now().Add(-time.Minute).UnixNano()))
+			second.File.Addresses = c.hosts[0].settings.PeerAddresses
+			for member, host := range c.hosts {
+				host.settings.RosterFile, host.settings.Roster, host.settings.NodeKey = second.File, second.Roster, second.NodeKeys[member]
+			}
+			c.startRestoredNodes()
+			if violation := c.checkNoLoss(); len(renewedNames) > 0 {
+				knownbug.ExpectFailure(t, "K253", violation)
+			} else {
+				c.requireNoError(violation)
+			}
+		})
+	}
+}
+
+// The files have the heights 1 to 25, and a peer's backup has 21 to 30.
+func TestRetiredEpochKeepsFilesThatLeadToABackup(t *testing.T) {
+	t.Parallel()
+	for _, renewedNames := range [][]string{nil, {"node-1", "node-2"}} {
+		t.Run(fmt.Sprint(len(renewedNames), " retired keys"), func(t *testing.T) {
+			t.Parallel()
+			c := newCluster(t, 4)
+			links, _ := c.buildLongChain(30)
+			c.archiveLinks(c.hosts[3], links[:25])
+			c.storeSkippedChain(c.hosts[2], links[20:])
+			c.closeFirstEpoch(links[29], renewedNames...)
+			c.startRestoredNodes()
+			if violation := c.checkNoLoss(); len(renewedNames) > 0 {
+				knownbug.ExpectFailure(t, "K253", violation)
+			} else {
+				c.requireNoError(violation)
+			}
+		})
+	}
+}
+
+// A second store's files have forged links, whose certificate follows their spans.
+func TestRetiredEpochKeepsIntactFilesBesideAForgedRun(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 4)
+	forged, links := c.buildBranch("forged")[:12], c.buildBranch("kept")
+	for index := range 11 {
+		forged[index].Certificate = nil
+	}
+	c.archiveLinks(c.hosts[3], forged)
+	c.requireNoError(c.hosts[3].disk.Remove(listOldFiles(c.hosts[3], 11)[0]))
+	c.archiveLinks(c.hosts[3], links)
+	c.closeFirstEpoch(links[29], "node-1", "node-2")
+	c.startRestoredNodes()
+	knownbug.ReportRace(t, "K253", c.checkNoLoss()) // The period boundaries and the order of the stores vary.
+}
