@@ -118,19 +118,31 @@ type indexedSegment struct {
 	endIndex int
 }
 
-// IndexArchive reads an archive file, and checks its checksums. Only VerifyExport checks the evidence in it.
-func (r *Roster) IndexArchive(input io.Reader) (*ArchiveIndex, error) {
+func (r *Roster) readArchiveStart(input io.Reader) (*frameReader, ExportManifest, error) {
 	buffered := bufio.NewReader(input)
 	_, offset, err := readArchiveRosters(buffered)
 	if err != nil {
-		return nil, err
+		return nil, ExportManifest{}, err
 	}
 	frames := &frameReader{input: buffered, checksum: r.digest, offset: offset}
 	manifest, err := r.readExportStart(frames)
+	if err == nil && !manifest.IsArchive {
+		err = errNoArchive
+	}
+	return frames, manifest, err
+}
+
+// ReadArchiveManifest reads only the start of an archive file.
+func (r *Roster) ReadArchiveManifest(input io.Reader) (ExportManifest, error) {
+	_, manifest, err := r.readArchiveStart(input)
+	return manifest, err
+}
+
+// IndexArchive reads an archive file, and checks its checksums. Only VerifyExport checks the evidence in it.
+func (r *Roster) IndexArchive(input io.Reader) (*ArchiveIndex, error) {
+	frames, manifest, err := r.readArchiveStart(input)
 	if err != nil {
 		return nil, err
-	} else if !manifest.IsArchive {
-		return nil, errNoArchive
 	}
 	index := &ArchiveIndex{roster: r, manifest: manifest}
 	for count := 0; ; {

@@ -43,7 +43,7 @@ A recovery declares lost what every member lists as missing, and the lists ignor
 | The last file ends inside a run | No peer accepted that head, and the recovery never began. | It counts as damaged. Committing the file's further links was a wrong guess: they have no payload. |
 
 The links of an epoch with too many retired keys first needed a peer's trace, which no peer of a restored group has. `combined.toml` found three intact archives given up, after two replaced keys of four.
-The store now follows the predecessor digests through its own files, from the closing's heads, and imports those that they reach. That reads each file once more. Below a lost file, such links are given up, although some [can be proven](../docs/known-issues.md) (K253).
+The store now follows the predecessor digests through its own files, from the closing's heads, and imports those that they reach. That lost some provable links, and [another rule](archive-trace.md) has replaced it.
 Leaving the epochs under adoption out of the list needs no new field, but true losses then stay undeclared, and their senders' ids refused.
 
 ## Why the rows and the index still stay in `data_dir`

@@ -47,11 +47,18 @@ func (n *Node) newRepairLoop() *repair.Loop {
 
 // newAdoption checks the links of a file as it would a peer's. A marked restore waits for archive_dir, which may have the only copy.
 func (n *Node) newAdoption(part *history.Part) store.Adoption {
-	return store.Adoption{
+	prover, epoch := n.backfiller.prover, n.backfiller.proofEpochs[part]
+	adoption := store.Adoption{
 		Now: evidence.Time(time.Now().UnixNano()), AddProcessors: n.service.environment.AddProcessors,
 		WaitsForAccess: n.superblock.IsCopy(),
 		IsOnBranch:     func(ctx context.Context, links []evidence.Delivery) bool { return n.isOnBranch(ctx, part, links) },
 	}
+	if n.pinLogs[part.File.Roster.Epoch].RequiresProofs() {
+		adoption.SelectProven = func(ctx context.Context, links []evidence.Delivery) []evidence.Delivery {
+			return prover.SelectProven(ctx, epoch, links, part.GetRetainedHeads())
+		}
+	}
+	return adoption
 }
 
 // isOnBranch repeats the comparison of links until enough peers have answered, since the store refuses a file for good.
@@ -64,12 +71,11 @@ func (n *Node) isOnBranch(ctx context.Context, part *history.Part, links []evide
 	for {
 		wait.ForCondition(ctx, minBackfillTimeout, func() bool { return n.GetHealth().HasQuorum })
 		if retained, isRefuted := prover.CompareBranches(ctx, epoch, links, ends); len(retained) == len(links) {
-			break
+			return true
 		} else if isRefuted || !wait.ForDuration(ctx, minBackfillTimeout) {
 			return false
 		}
 	}
-	return !n.pinLogs[part.File.Roster.Epoch].RequiresProofs() || len(prover.SelectProven(ctx, epoch, links, ends)) == len(links)
 }
 
 // adoptArchive returns state after the store of the current epoch, which no engine uses, has adopted what archive_dir has of it.

@@ -8,7 +8,6 @@ import (
 
 	"github.com/hillcrest-clearing/quorate/evidence"
 	"github.com/hillcrest-clearing/quorate/internal/history"
-	"github.com/hillcrest-clearing/quorate/internal/testkit/knownbug"
 	"github.com/hillcrest-clearing/quorate/internal/testkit/testroster"
 )
 
@@ -63,11 +62,7 @@ func TestRetiredEpochKeepsASenderThatTheMissingFileLacks(t *testing.T) {
 				host.settings.RosterFile, host.settings.Roster, host.settings.NodeKey = second.File, second.Roster, second.NodeKeys[member]
 			}
 			c.startRestoredNodes()
-			if violation := c.checkNoLoss(); len(renewedNames) > 0 {
-				knownbug.ExpectFailure(t, "K253", violation)
-			} else {
-				c.requireNoError(violation)
-			}
+			c.requireNoError(c.checkNoLoss())
 		})
 	}
 }
@@ -84,11 +79,7 @@ func TestRetiredEpochKeepsFilesThatLeadToABackup(t *testing.T) {
 			c.storeSkippedChain(c.hosts[2], links[20:])
 			c.closeFirstEpoch(links[29], renewedNames...)
 			c.startRestoredNodes()
-			if violation := c.checkNoLoss(); len(renewedNames) > 0 {
-				knownbug.ExpectFailure(t, "K253", violation)
-			} else {
-				c.requireNoError(violation)
-			}
+			c.requireNoError(c.checkNoLoss())
 		})
 	}
 }
@@ -106,5 +97,56 @@ func TestRetiredEpochKeepsIntactFilesBesideAForgedRun(t *testing.T) {
 	c.archiveLinks(c.hosts[3], links)
 	c.closeFirstEpoch(links[29], "node-1", "node-2")
 	c.startRestoredNodes()
-	knownbug.ReportRace(t, "K253", c.checkNoLoss()) // The period boundaries and the order of the stores vary.
+	c.requireNoError(c.checkNoLoss())
+}
+
+// The files lack an early one, and end inside a run. A peer's backup has only the rest of that run.
+func TestRestoredGroupKeepsARunThatSpansAnArchiveAndABackup(t *testing.T) {
+	t.Parallel()
+	for _, hasHole := range []bool{false, true} {
+		for _, isClosed := range []bool{false, true} {
+			t.Run(fmt.Sprint("hole ", hasHole, ", closed ", isClosed), func(t *testing.T) {
+				t.Parallel()
+				c := newCluster(t, 4)
+				links, _ := c.buildLongChain(30)
+				archiving := c.hosts[3]
+				c.archiveLinksUpToARun(archiving, links)
+				last, _ := parseSpan(slices.Max(listExportFiles(archiving.disk, testArchiveDirectory)))
+				c.storeSkippedChain(c.hosts[2], links[last.End:])
+				var losses []evidence.SequenceRange
+				if hasHole {
+					path := listOldFiles(archiving, 8)[0]
+					span, _ := parseSpan(path)
+					losses = append(losses, evidence.SequenceRange{First: span.First, Last: span.End - 1})
+					c.requireNoError(archiving.disk.Remove(path))
+				}
+				if isClosed {
+					c.closeFirstEpoch(links[29])
+				}
+				c.startRestoredNodes()
+				c.requireLosses(c.hosts, 29, losses...)
+			})
+		}
+	}
+}
+
+func TestRestoredGroupPassesImportedFilesThatEndInsideARun(t *testing.T) {
+	t.Parallel()
+	for _, isClosed := range []bool{false, true} {
+		t.Run(fmt.Sprint("closed ", isClosed), func(t *testing.T) {
+			t.Parallel()
+			c := newCluster(t, 4)
+			links, _ := c.buildLongChain(30)
+			c.archiveLinksUpToARun(c.hosts[3], links)
+			path := listOldFiles(c.hosts[3], 8)[0]
+			span, _ := parseSpan(path)
+			c.requireNoError(c.hosts[3].disk.Remove(path))
+			if isClosed {
+				c.closeFirstEpoch(links[29])
+			}
+			c.startRestoredNodes()
+			missing := evidence.SequenceRange{First: span.First, Last: span.End - 1}
+			c.requireLosses(c.hosts, 29, missing, evidence.SequenceRange{First: 20, Last: 29})
+		})
+	}
 }

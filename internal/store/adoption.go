@@ -27,8 +27,10 @@ type Adoption struct {
 	Ends []evidence.Position
 	// Now decides only whether the Retention keeps the links of a file in the data directory too.
 	Now evidence.Time
-	// IsOnBranch reports whether links, which are verified, are on the group's chains. A discarded branch has certificates too.
+	// IsOnBranch reports whether the peers leave links uncontradicted. A discarded branch has certificates too.
 	IsOnBranch func(ctx context.Context, links []evidence.Delivery) bool
+	// SelectProven is nil unless retired keys can sign any link of the epoch. It returns those of links that the peers prove.
+	SelectProven func(ctx context.Context, links []evidence.Delivery) []evidence.Delivery
 	// WaitsForAccess is true if the files may have the only copy of their links. An inaccessible one is then an error,
 	// and those that do not fit are imported.
 	WaitsForAccess bool
@@ -39,6 +41,15 @@ type Adoption struct {
 	// readEndDigest is nil, or returns the digest that Ends lacks for sender.
 	readEndDigest func(sender int) (evidence.Digest, error)
 }
+
+func (a *Adoption) selectProven(ctx context.Context, links []evidence.Delivery) []evidence.Delivery {
+	if a.SelectProven == nil || len(links) == 0 {
+		return links
+	}
+	return a.SelectProven(ctx, links)
+}
+
+var errNotOnBranch = errors.New("its links are not known to be on the group's branch")
 
 // adopter is one call of AdoptFiles.
 type adopter struct {
@@ -106,13 +117,47 @@ func (d *adopter) adoptNextFiles(ctx context.Context) (hasAdvanced bool, err err
 	candidates := d.listCandidates(current.linkCount)
 	switch {
 	case len(candidates) > 0 && candidates[0].First == current.linkCount:
-		err = d.adoptFiles(ctx, candidates)
+		if err = d.traceBranch(ctx); err == nil {
+			err = d.adoptFiles(ctx, candidates)
+		}
 	case len(candidates) > 0 && d.Ends != nil && d.Fetch != nil:
 		err = d.fillGap(ctx, &current, candidates[0])
 	default:
 		return false, nil
 	}
 	return err == nil, err
+}
+
+// traceBranch sets tracedFiles once, if the peers may lack the links of an epoch that can have several certified branches.
+func (d *adopter) traceBranch(ctx context.Context) error {
+	state := &d.store.retention
+	state.fileMutex.Lock()
+	defer state.fileMutex.Unlock()
+	if !d.WaitsForAccess || state.tracedFiles != nil || d.store.roster.IsTwoPhase() && d.SelectProven == nil {
+		return nil
+	}
+	files, err := d.listAllFiles()
+	if err != nil {
+		return err
+	}
+	tracedFiles, err := d.traceFiles(ctx, files)
+	if err != nil {
+		return err
+	}
+	state.tracedFiles = map[periodfile.File]bool{}
+	for _, file := range tracedFiles {
+		state.tracedFiles[file.File] = file.isTraced()
+	}
+	return nil
+}
+
+// isFileOnBranch asks the peers about a file that traceBranch has not read.
+func (d *adopter) isFileOnBranch(ctx context.Context, file *adoptedFile) bool {
+	if isTraced, exists := d.store.retention.tracedFiles[file.File]; exists {
+		return isTraced
+	}
+	links := file.listLastLinks()
+	return d.IsOnBranch(ctx, links) && len(d.selectProven(ctx, links)) == len(links)
 }
 
 // listCandidates returns the files from the ordinal first on that may fit. The store's own come first, since fillGap writes those.
@@ -205,7 +250,7 @@ func (d *adopter) adoptFile(ctx context.Context, file *adoptedFile) (isAdopted b
 	}
 	if cause := cmp.Or(file.invalidity, d.checkChains(file)); cause != nil {
 		return false, d.refuseFile(file.File, cause)
-	} else if !d.IsOnBranch(ctx, file.listLastLinks()) {
+	} else if !d.isFileOnBranch(ctx, file) {
 		if ctx.Err() != nil {
 			return false, ctx.Err()
 		}

@@ -5,7 +5,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
 	"maps"
+	"math"
 	"slices"
 
 	"github.com/hillcrest-clearing/quorate/evidence"
@@ -15,9 +17,6 @@ import (
 // A file that does not fit can still have the only copy of its links: it follows a lost file, or is newer than the restored
 // data directory. An import commits those links like a peer's, across holes.
 
-// errNotOnBranch ends the import of one file.
-var errNotOnBranch = errors.New("its links are not known to be on the group's branch")
-
 // fileImport is one call of importFiles.
 type fileImport struct {
 	*adopter
@@ -25,61 +24,81 @@ type fileImport struct {
 	links []evidence.Delivery
 	size  int
 	tips  []evidence.Head
+	// pending has the files that may have traced links above tips.
+	pending []*tracedFile
 }
 
-// importFiles commits the links above the heads from each file that ends above the link count.
+// importFiles commits the traced links above the heads, if a file has appeared since its last call.
 // After an error the next call starts again, since the links that waited for a certificate are not committed.
 func (d *adopter) importFiles(ctx context.Context) (hasAdvanced bool, err error) {
 	state := &d.store.retention
-	if !d.store.roster.IsTwoPhase() { // Its files may be of a branch that a restore has discarded.
-		return false, nil
-	}
 	state.fileMutex.Lock() // The Retention would supersede the file that has the link count.
 	defer state.fileMutex.Unlock()
-	files, err := d.listFilesToImport()
-	if err != nil {
+	files, err := d.listAllFiles()
+	linkCount := d.writer.archive.getLinkCount()
+	if err != nil || !slices.ContainsFunc(files, func(file periodfile.File) bool {
+		isWrittenSince := state.importedFiles != nil && !file.IsReference() && file.End <= linkCount
+		return !state.importedFiles[file] && !isWrittenSince
+	}) {
 		return false, err
 	}
-	r := &fileImport{adopter: d, tips: slices.Clone(d.store.GetHeads())}
-	for _, file := range files {
-		if err := r.importFile(ctx, file); err != nil {
-			return false, fmt.Errorf("import %s: %w", d.files.DescribeFile(file), err)
+	heads := slices.Clone(d.store.GetHeads())
+	r := &fileImport{adopter: d, tips: slices.Clone(heads)}
+	r.pending, err = d.traceFiles(ctx, files)
+	for err == nil && len(r.pending) > 0 {
+		err = r.importNextFile(ctx)
+	}
+	if err == nil { // A peer may have the rest of a run in which the files end.
+		err = r.commitLinks(r.links)
+	}
+	if err == nil {
+		state.importedFiles = map[periodfile.File]bool{}
+		for _, file := range files {
+			state.importedFiles[file] = true
 		}
 	}
-	for _, file := range files {
-		state.importedFiles.Store(file, struct{}{})
-	}
-	return len(files) > 0, nil
+	return err == nil && !slices.Equal(heads, d.store.GetHeads()), err
 }
 
-// listFilesToImport returns nothing unless a file that ends above the link count is not imported yet. It includes the last
-// file below that count: an interrupted import may have committed later links of other senders before the last run of that file.
-func (d *adopter) listFilesToImport() ([]periodfile.File, error) {
-	if err := d.files.CheckMount(); err != nil {
-		return nil, fmt.Errorf("list archive files: %w", err)
-	}
-	linkCount, groupSize := d.writer.archive.getLinkCount(), d.store.tuning.periodGroupSize
-	files, err := d.listAllFiles((max(linkCount/groupSize, 1) - 1) * groupSize)
+// selectUpperFiles returns those of files that may have a link above the heads. Another store may have ordered its links otherwise.
+// Ranges omit openings, which an interrupted import may have left out of the last file below the link count.
+func (d *adopter) selectUpperFiles(files []periodfile.File) (selected []*tracedFile, _ error) {
 	var minEnd uint64
-	hasNewFile := false
+	heads, linkCount := d.store.GetHeads(), d.writer.archive.getLinkCount()
 	for _, file := range files {
 		if file.End <= linkCount {
 			minEnd = max(minEnd, file.End)
-		} else if _, isImported := d.store.retention.importedFiles.Load(file); !isImported {
-			hasNewFile = true
 		}
 	}
-	return slices.DeleteFunc(files, func(file periodfile.File) bool { return !hasNewFile || file.End < minEnd }), err
+	for _, file := range files {
+		isUpper := file.End >= minEnd
+		if !isUpper {
+			ranges, err := d.files.ReadRanges(file)
+			if isPathError(err) {
+				return nil, fmt.Errorf("import archive files: %w", err)
+			}
+			for sender, sequences := range ranges {
+				isUpper = isUpper || sequences.Last > heads[sender].LastSequence
+			}
+		}
+		if isUpper {
+			selected = append(selected, &tracedFile{File: file})
+		}
+	}
+	return selected, nil
 }
 
-// listAllFiles returns the files of all stores of the epoch, in ascending order from the group that starts at first.
+// listAllFiles returns the files of all stores of the epoch, in ascending order.
 // An inaccessible directory is an error, since it may have the only copy of its links.
-func (d *adopter) listAllFiles(first uint64) (all []periodfile.File, _ error) {
-	for {
+func (d *adopter) listAllFiles() (all []periodfile.File, _ error) {
+	if err := d.files.CheckMount(); err != nil {
+		return nil, fmt.Errorf("list archive files: %w", err)
+	}
+	for first := uint64(0); ; {
 		ownFiles, ownError := d.files.ListLaterFiles(first)
 		files, siblingError := d.files.ListSiblingFiles(first)
 		for _, err := range []error{ownError, siblingError} {
-			if isAccessError(err) {
+			if isPathError(err) {
 				return nil, fmt.Errorf("list archive files: %w", err)
 			}
 		}
@@ -92,41 +111,64 @@ func (d *adopter) listAllFiles(first uint64) (all []periodfile.File, _ error) {
 	}
 }
 
-// importFile skips a file that is damaged, forged or of another branch.
-func (r *fileImport) importFile(ctx context.Context, file periodfile.File) (commitError error) {
-	cause := r.files.VerifyFile(ctx, file)
-	if cause == nil {
-		cause = r.files.CheckFile(file, func(_ uint64, link evidence.Delivery) error {
-			if r.addLink(link); r.size >= r.store.tuning.maxBufferSize && link.Certificate != nil {
-				commitError = r.commitLinks(ctx, file)
-			}
-			return commitError
+// importNextFile takes links from the first file that has the next traced link of a sender.
+// So a chain crosses a hole only if no file has its links.
+func (r *fileImport) importNextFile(ctx context.Context) error {
+	nextHeights := slices.Repeat([]uint64{math.MaxUint64}, len(r.tips))
+	var next *tracedFile
+	r.pending = slices.DeleteFunc(r.pending, func(file *tracedFile) bool {
+		maps.DeleteFunc(file.chains, func(sender int, chain *fileChain) bool {
+			return chain.tracedHeight <= max(chain.below.height, r.tips[sender].Height)
 		})
+		for sender, chain := range file.chains {
+			nextHeights[sender] = min(nextHeights[sender], max(chain.below.height, r.tips[sender].Height)+1)
+		}
+		return len(file.chains) == 0
+	})
+	lastHeights := map[int]uint64{}
+	for index := 0; index < len(r.pending) && len(lastHeights) == 0; index++ {
+		next = r.pending[index]
+		for sender, chain := range next.chains {
+			if chain.below.height < nextHeights[sender] {
+				lastHeights[sender] = chain.tracedHeight
+			}
+		}
 	}
-	if cause == nil {
-		commitError = r.commitLinks(ctx, file)
+	if next == nil {
+		return nil
+	} else if cause := r.files.VerifyFile(ctx, next.File); cause != nil {
+		return r.dropFile(ctx, next, cause)
 	}
-	switch cause = cmp.Or(commitError, cause); {
-	case cause == nil || ctx.Err() != nil:
-		return ctx.Err()
-	case isAccessError(cause) || commitError != nil && !errors.Is(commitError, errNotOnBranch):
-		return cause
+	err := r.files.CheckFile(next.File, func(_ uint64, link evidence.Delivery) error {
+		sender, height := link.Ready.Sender, link.Ready.Height
+		if height == nextHeights[sender] && height <= lastHeights[sender] && r.addLink(link) {
+			nextHeights[sender]++
+		}
+		if r.size >= r.store.tuning.maxBufferSize && link.Certificate != nil {
+			return r.commitLinks(dropUncertified(r.links))
+		}
+		return nil
+	})
+	for sender := range lastHeights {
+		delete(next.chains, sender)
 	}
-	r.links, r.size, r.tips = nil, 0, slices.Clone(r.store.GetHeads())
-	r.store.logger.Warn("the links of an archive file are not used", "file", r.files.DescribeFile(file), "cause", cause)
-	return nil
+	if err != nil {
+		return fmt.Errorf("import archive files: %w", err)
+	}
+	return r.commitLinks(dropUncertified(r.links))
 }
 
-func (r *fileImport) addLink(link evidence.Delivery) {
-	sender, height := link.Ready.Sender, link.Ready.Height
-	isAboveHole := height-1 > r.tips[sender].Height
-	if !isAboveHole && !link.Extends(r.tips[sender]) || lacksPayload(link.Link) || r.exceedsEnd(link) {
-		return
+func (r *fileImport) addLink(link evidence.Delivery) (isAdded bool) {
+	sender := link.Ready.Sender
+	isAboveHole := link.Ready.Height-1 > r.tips[sender].Height
+	if !isAboveHole && !link.Extends(r.tips[sender]) || lacksPayload(link.Link) {
+		return false
 	} else if isAboveHole {
 		r.links = dropUncertifiedOf(r.links, sender)
 	}
 	r.links, r.tips[sender] = append(r.links, link), link.GetHead()
 	r.size += computeDeliverySize(evidence.Delivery{Link: link.Link}, map[evidence.Digest]bool{})
+	return true
 }
 
 // dropUncertifiedOf removes the links of sender above its last certificate in links.
@@ -139,20 +181,12 @@ func dropUncertifiedOf(links []evidence.Delivery, sender int) []evidence.Deliver
 	return links
 }
 
-// commitLinks keeps the links that wait for a certificate.
-func (r *fileImport) commitLinks(ctx context.Context, file periodfile.File) error {
-	certified, lastLinks := dropUncertified(r.links), map[int]evidence.Delivery{}
-	for _, link := range certified {
-		lastLinks[link.Ready.Sender] = link
-	}
-	if len(certified) == 0 {
+// commitLinks commits selected, and removes them from links.
+func (r *fileImport) commitLinks(selected []evidence.Delivery) error {
+	if len(selected) == 0 {
 		return nil
-	} else if !r.IsOnBranch(ctx, slices.Collect(maps.Values(lastLinks))) {
-		if isTraced, err := r.isTraced(ctx, file); !isTraced {
-			return cmp.Or(err, errNotOnBranch)
-		}
 	}
-	if err := r.store.CommitAcrossHoles(certified, r.store.CrossesHole(certified)); err != nil { // It keeps the locks.
+	if err := r.store.CommitAcrossHoles(selected, r.store.CrossesHole(selected)); err != nil { // It keeps the locks.
 		return err
 	}
 	heads := r.store.GetHeads()
@@ -160,4 +194,10 @@ func (r *fileImport) commitLinks(ctx context.Context, file periodfile.File) erro
 		return link.Ready.Height <= heads[link.Ready.Sender].Height
 	}), 0
 	return nil
+}
+
+// isPathError is isAccessError that includes EIO, which a network file system returns during an outage.
+func isPathError(err error) bool {
+	_, isMatch := errors.AsType[*fs.PathError](err)
+	return isMatch
 }

@@ -57,15 +57,7 @@ func (f *adoptionFixture) requireImport(fs vfs.FS, store *Store, holes []Hole) {
 	requireNoError(f.t, store.Close())
 }
 
-func requireImport(t *testing.T) {
-	t.Helper()
-	if !testGroup.IsTwoPhase() {
-		t.Skip("a three-phase epoch has no import: see K252")
-	}
-}
-
 func TestImportContinuesAfterAPowerLossAtAnyWrite(t *testing.T) {
-	requireImport(t)
 	t.Parallel()
 	for seed := range uint64(2) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
@@ -94,7 +86,6 @@ func TestImportContinuesAfterAPowerLossAtAnyWrite(t *testing.T) {
 
 // A run can span two files. Its links in the first wait for the certificate in the second.
 func TestImportWaitsForAnInaccessibleFileOrDirectory(t *testing.T) {
-	requireImport(t)
 	t.Parallel()
 	for seed := range uint64(2) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
@@ -125,7 +116,6 @@ func TestImportWaitsForAnInaccessibleFileOrDirectory(t *testing.T) {
 }
 
 func TestStoreWithLinksWaitsForAnUnmountedArchive(t *testing.T) {
-	requireImport(t)
 	t.Parallel()
 	f := newAdoptionFixture(t, 1)
 	store := openRetainingStore(t, f.fs, testRetention)

@@ -19,7 +19,6 @@ import (
 	"github.com/hillcrest-clearing/quorate/evidence"
 	"github.com/hillcrest-clearing/quorate/internal/disk"
 	"github.com/hillcrest-clearing/quorate/internal/disk/disktest"
-	"github.com/hillcrest-clearing/quorate/internal/testkit/knownbug"
 )
 
 // adoptionFixture is an archive directory with the whole history of load, whose data directory is lost.
@@ -186,21 +185,13 @@ func TestStoreImportsTheFilesAboveAMissingOne(t *testing.T) {
 			requireNoError(t, err)
 		}
 		if count := store.archive.getLinkCount(); count != uint64(len(f.model.deliveries)) {
-			violation := fmt.Errorf("seed %d: the store has %d rows, expected %d", seed, count, len(f.model.deliveries))
-			if testGroup.IsTwoPhase() {
-				t.Fatal(violation)
-			}
-			knownbug.ExpectFailure(t, "K252", violation)
-			return
+			t.Fatalf("seed %d: the store has %d rows, expected %d", seed, count, len(f.model.deliveries))
 		}
 		waitUntil(t, "the repair of the holes", func() bool {
 			return errors.Join(store.Repair(f.model.deliveries), store.ArchivePeriods(t.Context(), f.now, failFetch)) == nil &&
 				store.HasAllLinks()
 		})
 		f.requireHistory(f.fs, store)
-	}
-	if !testGroup.IsTwoPhase() {
-		knownbug.ExpectFailure(t, "K252", nil)
 	}
 }
 
@@ -240,8 +231,7 @@ func TestStoreRefusesAFileWithAForgedVote(t *testing.T) {
 	writeSystemFile(t, fs, directory+"/forged_000000000000-000000000002.export", file.String())
 	store := openRetainingStore(t, fs, testRetention)
 	adoption := Adoption{IsOnBranch: func(context.Context, []evidence.Delivery) bool { return true }, WaitsForAccess: true}
-	for index := range 2 { // The second call tries to import the file, in a two-phase epoch.
-		mustTry := index == 0 || testGroup.IsTwoPhase()
+	for _, mustTry := range []bool{true, false} { // The second call tries to import the file, and takes no link.
 		if hasTried, err := store.AdoptFiles(t.Context(), adoption); hasTried != mustTry || err != nil || !store.IsEmpty() {
 			t.Errorf("the result is %t with the error %v and the heads %+v, expected a refusal", hasTried, err, store.GetHeads())
 		}

@@ -12,7 +12,7 @@ type headTracker struct {
 	base []evidence.Head
 	// last is indexed by sender. Its link is nil until the sender's head moves.
 	last []evidence.Delivery
-	// allowsHoles lets a chain continue at any greater height after a link with a certificate.
+	// allowsHoles lets a chain continue at any greater height after a link with a certificate, and end without one.
 	allowsHoles bool
 }
 
@@ -57,7 +57,7 @@ func (a *archive) checkWrites(t headTracker, writes []Write) error {
 			}
 		}
 		for _, delivery := range write.Deliveries {
-			if last := t.last[delivery.Ready.Sender]; !parentBase.canEndChain(last) {
+			if last := t.last[delivery.Ready.Sender]; !t.allowsHoles && !parentBase.canEndChain(last) {
 				return fmt.Errorf("link at height %d of sender %d has no ready certificate and no descendant with one",
 					last.Ready.Height, last.Ready.Sender)
 			}

@@ -70,11 +70,11 @@ type retentionState struct {
 	// discardedDigests is the set of the ready digests of archived links that a rebuild has found to be of another branch.
 	discardedDigests sync.Map
 	// refusedFiles is the set of each periodfile.File that AdoptFiles has refused.
-	refusedFiles sync.Map
-	// importedFiles has each periodfile.File that importFiles has read.
-	importedFiles     sync.Map
+	refusedFiles      sync.Map
 	hasRefusedOwnFile atomic.Bool
-	// tracedFiles is nil, or the result of traceFiles. fileMutex guards it.
+	// importedFiles is the set of the files at the last importFiles. fileMutex guards it.
+	importedFiles map[periodfile.File]bool
+	// tracedFiles is nil, or says whether all links of a file are traced. fileMutex guards it.
 	tracedFiles map[periodfile.File]bool
 	// fs is the file system of Directory.
 	fs *disk.TimeoutFS

@@ -133,6 +133,16 @@ func (d *Directory) readFromDisk(path string, read func(io.Reader) error) error 
 	return read(bufio.NewReader(input))
 }
 
+// ReadRanges returns the sequences that file states for each sender.
+func (d *Directory) ReadRanges(file File) (ranges []evidence.SequenceRange, err error) {
+	err = d.readFromDisk(d.getFilePath(file), func(input io.Reader) error {
+		manifest, err := d.roster.ReadArchiveManifest(input)
+		ranges = manifest.Ranges
+		return err
+	})
+	return ranges, err
+}
+
 // MeasureFile returns the size of file in bytes.
 func (d *Directory) MeasureFile(file File) (int64, error) {
 	info, err := d.fs.Stat(d.getFilePath(file))
