@@ -70,6 +70,7 @@ func TestPeerNamesALinkAfterItsLostArchiveFile(t *testing.T) {
 		return err == nil
 	})
 	holder.isDiskBroken.Store(true) // It cannot restore the file.
+	defer holder.isDiskBroken.Store(false)
 	c.requireNoError(holder.disk.Remove(paths[0]))
 	c.waitUntil("a failed fetch with the hint", func() bool {
 		_, err := asker.backfiller.fetchChains(t.Context(), part, &wire.Fetch{Heights: heights})
