@@ -13,6 +13,7 @@ import (
 	"github.com/hillcrest-clearing/quorate/client"
 	"github.com/hillcrest-clearing/quorate/evidence"
 	"github.com/hillcrest-clearing/quorate/internal/terminal"
+	"github.com/hillcrest-clearing/quorate/internal/timestamping"
 )
 
 type exportCommand struct {
@@ -20,6 +21,7 @@ type exportCommand struct {
 	command    *cobra.Command
 	options    client.ExportOptions
 	timeRange  timeRangeFlags
+	authority  authorityFlags
 	outputPath string
 	isSyncLog  bool
 	epoch      uint64
@@ -32,7 +34,8 @@ type exportResult struct {
 	// BulletinCount is nil for a synchronization log.
 	BulletinCount *uint64 `json:"bulletin_count,omitzero"`
 	client.Completeness
-	ProvenThrough *evidence.Time `json:"proven_through,omitzero"`
+	ProvenThrough *evidence.Time        `json:"proven_through,omitzero"`
+	Timestamp     *timestamping.Renewal `json:"timestamp,omitzero"`
 }
 
 func newExportCommand() *cobra.Command {
@@ -49,6 +52,8 @@ An export has one gapless range of sequences for each sender, so with --from-tim
 
 The file has checkpoints, with which a quorum proves to an auditor that it omits nothing. For a
 time range they are included if reaching them adds at most 1%, or with --prove-complete.
+
+With --timestamp-url, the file gets an RFC 3161 token in FILE.timestamps, as from "quorate renew".
 
 ` + timeRangeHelp,
 		Example: `  quorate export --config node-0/config.toml --output all.export
@@ -70,6 +75,7 @@ time range they are included if reaching them adds at most 1%, or with --prove-c
 	for _, name := range []string{"sender", "from-sequence", "to-sequence", "withhold-bodies", "prove-complete"} {
 		e.command.MarkFlagsMutuallyExclusive("sync-log", name)
 	}
+	e.authority.addFlags(e.command)
 	e.addStaleFlag(e.command)
 	for _, name := range []string{"from-sequence", "to-sequence", "allow-stale"} {
 		e.command.MarkFlagsMutuallyExclusive("prove-complete", name)
@@ -85,6 +91,14 @@ func (e *exportCommand) runExport(node *client.Client, _ []string) (err error) {
 	}
 	if e.options.ToSequence == 0 && e.command.Flags().Changed("to-sequence") {
 		return newUsageError(errors.New("--to-sequence is 0, expected a sequence from 1: omit the flag to export through the last"))
+	}
+	var authority timestamping.Authority
+	if e.authority != (authorityFlags{}) {
+		if e.outputPath == "-" {
+			return newUsageError(errors.New("--output is -, but a timestamp token is stored beside a file: name one"))
+		} else if authority, err = e.authority.loadAuthority(); err != nil {
+			return err
+		}
 	}
 	if e.options.FromTime, e.options.ToTime, err = e.timeRange.resolveTimes(e.command, node); err != nil {
 		return err
@@ -110,6 +124,17 @@ func (e *exportCommand) runExport(node *client.Client, _ []string) (err error) {
 	if err != nil {
 		return err
 	}
+	if authority.URL != "" {
+		if result.Timestamp, err = authority.AddToken(ctx, timestamping.GetChainPath(e.outputPath), []string{e.outputPath}); err != nil {
+			// Without %w, since the hints for a node's errors do not apply.
+			return fmt.Errorf("%s was written without a timestamp token, which `quorate renew` adds: %s", e.outputPath, err.Error())
+		}
+		printRenewalWarnings(e.command, result.Timestamp)
+	}
+	return e.printResult(output, &result)
+}
+
+func (e *exportCommand) printResult(output io.Writer, result *exportResult) error {
 	if e.isJSON {
 		return printJSONLine(output, result)
 	}
@@ -117,7 +142,10 @@ func (e *exportCommand) runExport(node *client.Client, _ []string) (err error) {
 	if result.BulletinCount != nil {
 		content = terminal.FormatCount(*result.BulletinCount, "bulletin")
 	}
-	_, err = fmt.Fprintf(output, "Wrote %s to %s (%s)\n", content, e.outputPath, formatByteCount(float64(result.Size)))
+	_, err := fmt.Fprintf(output, "Wrote %s to %s (%s)\n", content, e.outputPath, formatByteCount(float64(result.Size)))
+	if err == nil && result.Timestamp != nil {
+		err = writeRenewal(output, result.Timestamp)
+	}
 	return err
 }
 

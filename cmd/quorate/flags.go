@@ -15,7 +15,7 @@ import (
 // nonEmptyFlagNames are the flags whose absence selects other behavior than an unset shell variable should.
 var nonEmptyFlagNames = []string{
 	"jsonl", "file", "cursor-file", "id", "sender", "from-time", "to-time", "config", "url", "token-file", "address", "output", "exec",
-	"key", "ref", "topic-prefix", "as-of",
+	"key", "ref", "topic-prefix", "as-of", "timestamp-url", "timestamp-ca",
 }
 
 var decimalPattern = regexp.MustCompile(`^([+-]?)0*(0|[1-9][0-9_]*)$`)

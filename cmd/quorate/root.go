@@ -36,6 +36,7 @@ members lie or crash.`,
 	addCommandGroup(root, "Audit:",
 		newExportCommand(),
 		newVerifyCommand(),
+		newRenewCommand(),
 	)
 	addCommandGroup(root, "Set up a group:",
 		newKeygenCommand(),

@@ -18,6 +18,7 @@ import (
 
 type verifyFlags struct {
 	rosterPath, cutoff       string
+	timestampRootsPath       string
 	isJSON, isCSV, listsRows bool
 	comparesProofs           bool
 	requiresComplete         bool
@@ -36,6 +37,8 @@ The command uses no network and no clock.
 
 With --require-complete, --from-time and --to-time, each PATH is an export or a directory, such as
 a node's archive_dir. Together they must prove that they omit no bulletin of that period.
+
+With --timestamp-ca, each file also needs an RFC 3161 token, which "quorate renew" adds.
 
 Exit codes: 0 valid, 1 invalid, 2 usage error, unreadable input, unknown format version or a roster of another branch.
 The rows of --list and --csv are printed while the file is read: rely on them only after exit code 0.`,
@@ -61,7 +64,9 @@ The rows of --list and --csv are printed while the file is read: rely on them on
 	command.Flags().StringVar(&flags.period.to, "to-time", "", "with --require-complete: its last `TIME`; a date is the whole day in UTC")
 	command.Flags().BoolVar(&flags.comparesProofs, "compare", false,
 		"verify two proofs, and print whether the first bulletin is before, after or overlapping the second")
-	for _, name := range []string{"cutoff", "require-complete", "list", "csv", "from-time", "to-time"} {
+	command.Flags().StringVar(&flags.timestampRootsPath, "timestamp-ca", "",
+		"exit 1 unless each file has a timestamp token under a root certificate in this PEM `FILE`")
+	for _, name := range []string{"cutoff", "require-complete", "list", "csv", "from-time", "to-time", "timestamp-ca"} {
 		command.MarkFlagsMutuallyExclusive("compare", name)
 	}
 	command.MarkFlagsMutuallyExclusive("json", "csv")
@@ -108,6 +113,9 @@ func runVerify(command *cobra.Command, flags *verifyFlags, paths []string) error
 		return newUsageError(err)
 	}
 	options.WarningOutput = command.ErrOrStderr()
+	if options.TimestampRoots, err = readTimestampRoots(flags.timestampRootsPath); err != nil {
+		return newUsageError(err)
+	}
 	rosterFile, err := readAuditorRoster(flags.rosterPath)
 	if err != nil {
 		return newUsageError(err)
@@ -152,11 +160,15 @@ func compareProofs(command *cobra.Command, rosterFile *evidence.RosterFile, path
 }
 
 func verifyFile(command *cobra.Command, rosterFile *evidence.RosterFile, path string, options report.Options) (err error) {
+	if info, err := os.Stat(path); options.TimestampRoots != nil && (path == "-" || err == nil && !info.Mode().IsRegular()) {
+		return newUsageError(fmt.Errorf("--timestamp-ca needs a regular file with its tokens beside it, and the path is %s", path))
+	}
 	input := io.NopCloser(command.InOrStdin())
 	if path != "-" {
 		if input, err = os.Open(path); err != nil {
 			return newUsageError(err)
 		}
+		options.Paths = []string{path}
 	}
 	defer input.Close()
 	return convertVerdict(path+": ", report.Verify(command.OutOrStdout(), rosterFile, input, options))

@@ -33,6 +33,7 @@ func VerifyPeriod(output io.Writer, trusted *evidence.RosterFile, request eviden
 		return r.finishReport(nil, err)
 	}
 	r.selectRosters(verified.Rosters...)
+	r.Paths = verified.VerifiedPaths
 	result := &periodFindings{
 		Required: request.Period, Proven: describeCompleteness(&verified.Completeness), WithholdsBodies: verified.WithholdsBodies,
 		VerifiedPaths: verified.VerifiedPaths, OutsideCount: len(request.Paths) - len(verified.VerifiedPaths),

@@ -5,6 +5,7 @@ package report
 import (
 	"bufio"
 	"bytes"
+	"crypto/x509"
 	"encoding/csv"
 	"errors"
 	"fmt"
@@ -14,6 +15,7 @@ import (
 	"github.com/hillcrest-clearing/quorate/evidence"
 	"github.com/hillcrest-clearing/quorate/internal/jsonline"
 	"github.com/hillcrest-clearing/quorate/internal/textfile"
+	"github.com/hillcrest-clearing/quorate/internal/timestamping"
 )
 
 // Format selects the form of a report.
@@ -40,6 +42,10 @@ type Options struct {
 	RequiresComplete bool
 	// WarningOutput, if not nil, receives the warning for which FormatCSV has no field.
 	WarningOutput io.Writer
+	// Paths has the file that Verify reads, unless that is standard input. VerifyPeriod sets it to the files that it verifies.
+	Paths []string
+	// TimestampRoots, if not nil, rejects the evidence unless each of Paths has an RFC 3161 token under them.
+	TimestampRoots *x509.CertPool
 }
 
 // The errors of Verify that say nothing about the evidence.
@@ -76,6 +82,7 @@ type summary struct {
 	Comparison   *comparisonFindings   `json:"comparison,omitzero"`
 	SyncLog      *syncLogFindings      `json:"synchronization_log,omitzero"`
 	Equivocation *equivocationFindings `json:"equivocation,omitzero"`
+	Timestamp    *timestamping.Proof   `json:"timestamp,omitzero"`
 }
 
 type rosterFacts struct {
@@ -120,8 +127,11 @@ func newReporter(output io.Writer, trusted *evidence.RosterFile, options Options
 	return r
 }
 
-// finishReport writes the summary, and returns verdict unless that fails.
+// finishReport checks the timestamps of valid evidence, writes the summary, and returns the verdict unless that fails.
 func (r *reporter) finishReport(result findings, verdict error) error {
+	if verdict == nil && r.TimestampRoots != nil {
+		verdict = r.verifyTimestamps()
+	}
 	if err := r.writeSummary(result, verdict); err != nil {
 		return fmt.Errorf("%w: %w", ErrOutput, err)
 	}
@@ -223,6 +233,7 @@ func (r *reporter) writeTextSummary(result findings) {
 	fmt.Fprintf(r.output, "VALID: %s\n", result.getConclusion())
 	r.writeWarning(r.output)
 	result.writeText(page)
+	r.writeTimestamps(page)
 	page.writeHeading("Roster")
 	page.writeField("Digest", roster.Digest.String())
 	page.writeField("Members", roster.describeSigners())
