@@ -26,8 +26,8 @@ func init() {
 
 func newNodeCommand() *cobra.Command {
 	var (
-		configPath, actionLogPath, leaderPath   string
-		readsFaults, hasHostFaults, isCheckOnly bool
+		configPath, actionLogPath, leaderPath, timeFileLogPath string
+		readsFaults, hasHostFaults, isCheckOnly, isPhysical    bool
 	)
 	command := &cobra.Command{
 		Use:   "node --config FILE",
@@ -66,6 +66,11 @@ func newNodeCommand() *cobra.Command {
 			}
 			ctx, cancel := context.WithCancelCause(command.Context())
 			go func() { cancel(injector.Run()) }()
+			if timeFileLogPath != "" {
+				machine := injector.Counter.NewTimeFileMachine(isPhysical)
+				environment.TimeFileMachine = machine
+				go func() { cancel(injector.Counter.LogTimeFileReads(ctx, machine, settings.TimeFile, timeFileLogPath)) }()
+			}
 			if err := runDaemon(ctx, settings, environment, injector.HandOver); err != nil || command.Context().Err() != nil {
 				return err
 			}
@@ -77,6 +82,8 @@ func newNodeCommand() *cobra.Command {
 	flags.StringVar(&configPath, "config", "", "TOML settings `file`")
 	flags.StringVar(&actionLogPath, "action-log", os.DevNull, "`file` in which the behavior counts its actions")
 	flags.StringVar(&leaderPath, "leader-file", os.DevNull, "`file` in which the node keeps the opener of its newest time round")
+	flags.StringVar(&timeFileLogPath, "time-file-log", "", "with --read-faults: `file` that gets regular reads of time_file")
+	flags.BoolVar(&isPhysical, "physical", false, "with --time-file-log: time_file has no host clock, as on a physical machine")
 	flags.BoolVar(&readsFaults, "read-faults", false, "read faults and a Byzantine role from standard input, one JSON object a line")
 	flags.BoolVar(&hasHostFaults, "host-faults", false, "use the counter and the file system that --read-faults controls, which are slower")
 	flags.BoolVar(&isCheckOnly, "check", false, "check the settings and the data directory, and exit")

@@ -23,7 +23,8 @@ func newTimeCommand() *cobra.Command {
 		Long: `Print an interval that contained the true time during the request. The node refuses,
 and the exit code is 1, if too few time sources agree.`,
 		Example: `  quorate time --config node-0/config.toml
-  quorate time --fresh --readings`,
+  quorate time --fresh --readings
+  quorate time --file /run/quorate/time --commit-wait`,
 		Args: cobra.NoArgs,
 	}
 	command.Flags().BoolVar(&isFresh, "fresh", false, "wait for a time round that begins after the request")
@@ -55,6 +56,7 @@ and the exit code is 1, if too few time sources agree.`,
 		}
 		return printRound(output, round)
 	})
+	addTimeFileFlags(command, &flags.isJSON)
 	command.AddCommand(newTimeResetCommand())
 	return command
 }

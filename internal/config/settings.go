@@ -51,6 +51,10 @@ type Settings struct {
 	TimePollInterval, MaxRoundAge, SystemClockError time.Duration
 	MaxDriftPPM                                     float64
 	IgnoreArchivedTime                              bool
+	PHCTimescale                                    string
+	PHCError                                        time.Duration
+	// TimeFile is empty if the time is not published in shared memory.
+	TimeFile string
 
 	LogLevel slog.Level
 	// LogFormat is "text" or "json".
@@ -102,7 +106,11 @@ func (s *Settings) bindNodeFlags(flags *pflag.FlagSet) {
 	bindPath(flags, &s.TLSKeyFile, "tls-key-file", "", "PEM private key `file` of the certificate")
 	flags.BoolVar(&s.AllowsPlaintextAPI, "api-allow-plaintext", false, "serve the API without TLS on an address other than loopback")
 
-	flags.StringVar(&s.TimeSource, "time-source", "", "`source` of time: nts://HOST[:PORT], ntp://HOST:PORT, or system for the host clock")
+	flags.StringVar(&s.TimeSource, "time-source", "",
+		"`source` of time: nts://HOST[:PORT], ntp://HOST:PORT, phc://DEVICE, or system for the host clock")
+	flags.StringVar(&s.PHCTimescale, "phc-timescale", "", "`timescale` of a phc:// source, tai or utc; required with it")
+	flags.DurationVar(&s.PHCError, "phc-error", 0, "error bound of a phc:// source; required with it")
+	bindPath(flags, &s.TimeFile, "time-file", "", "`file` in which programs on this machine read the time without a request")
 	bindPath(flags, &s.NTSCAFile, "nts-ca-file", "", "PEM `file` of the certificates to trust for an nts:// source (default: the host's)")
 	bindPath(flags, &s.HostClockDevice, "host-clock-device", "", "PTP `device` with the hypervisor's UTC, which reveals a freeze")
 	flags.DurationVar(&s.SystemClockError, "system-clock-error", 0,
@@ -130,7 +138,10 @@ func bindPath(flags *pflag.FlagSet, destination *string, name, defaultPath, usag
 
 // GetSourceSettings returns the settings of the time source.
 func (s *Settings) GetSourceSettings() timesource.Settings {
-	return timesource.Settings{Address: s.TimeSource, SystemClockError: s.SystemClockError, CAFile: s.NTSCAFile}
+	return timesource.Settings{
+		Address: s.TimeSource, SystemClockError: s.SystemClockError, CAFile: s.NTSCAFile,
+		PHCTimescale: s.PHCTimescale, PHCError: s.PHCError,
+	}
 }
 
 // ComputeDefaultTiming returns the time_poll_interval and max_round_age that suit memberCount members.

@@ -20,6 +20,7 @@ func (l *loader) validateNode() error {
 		validateListenAddress("peer_listen", l.PeerListen),
 		l.GetSourceSettings().Validate(),
 		validateDuration("system_clock_error", l.SystemClockError, 0, time.Minute),
+		validateDuration("phc_error", l.PHCError, 0, time.Minute),
 		validateDuration("time_poll_interval", l.TimePollInterval, time.Millisecond, time.Hour),
 		validateDuration("max_round_age", l.MaxRoundAge, 100*time.Millisecond, time.Hour),
 	}

@@ -47,11 +47,11 @@ type rawCounter struct {
 	// wallOffset is the value at the last reading of the boot offset.
 	wallOffset, suspendedTime atomic.Int64
 	suspendCount              atomic.Uint64
+	// bootOffset is the value at the last suspend.
+	bootOffset atomic.Int64
 
 	// mutex serializes the writes of all fields.
 	mutex sync.Mutex
-	// bootOffset is the value at the last suspend.
-	bootOffset time.Duration
 }
 
 // NewRaw returns the host's raw counter.
@@ -81,7 +81,7 @@ func readBootOffset() time.Duration {
 func newRawCounter(clocks hostClocks) *rawCounter {
 	counter := &rawCounter{hostClocks: clocks}
 	counter.wallOffset.Store(int64(clocks.readWallOffset()))
-	counter.bootOffset = clocks.readBootOffset()
+	counter.bootOffset.Store(int64(clocks.readBootOffset()))
 	return counter
 }
 
@@ -104,8 +104,8 @@ func (c *rawCounter) detectSuspend() {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	wallOffset, bootOffset := c.readWallOffset(), c.readBootOffset()
-	if length := bootOffset - c.bootOffset; length > suspendResolution/2 {
-		c.bootOffset = bootOffset
+	if length := bootOffset - time.Duration(c.bootOffset.Load()); length > suspendResolution/2 {
+		c.bootOffset.Store(int64(bootOffset))
 		c.suspendCount.Add(1)
 		c.suspendedTime.Add(int64(length + suspendMeasurementError))
 	}

@@ -12,11 +12,20 @@ func DescribeOrigin(c Counter) string {
 	if before, value, after := readRawClock(), c.Read(), readRawClock(); value < before || value > after {
 		return ""
 	}
-	bootID, err := os.ReadFile("/proc/sys/kernel/random/boot_id")
+	boot, err := DescribeBoot()
 	if err != nil {
 		return ""
 	}
+	return fmt.Sprintf("%s%d", boot, readBootOffset().Round(suspendResolution))
+}
+
+// DescribeBoot returns a text that is equal in two processes only if their raw clocks have the same origin.
+func DescribeBoot() (string, error) {
+	bootID, err := os.ReadFile("/proc/sys/kernel/random/boot_id")
+	if err != nil {
+		return "", err
+	}
 	// A time namespace shifts the raw clock. A kernel without them lacks the file.
 	namespaceOffsets, _ := os.ReadFile("/proc/self/timens_offsets")
-	return fmt.Sprintf("%s%s%d", bootID, namespaceOffsets, readBootOffset().Round(suspendResolution))
+	return string(bootID) + string(namespaceOffsets), nil
 }

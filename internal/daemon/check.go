@@ -13,6 +13,7 @@ import (
 	"github.com/hillcrest-clearing/quorate/internal/history"
 	"github.com/hillcrest-clearing/quorate/internal/node"
 	"github.com/hillcrest-clearing/quorate/internal/store"
+	"github.com/hillcrest-clearing/quorate/internal/timefile"
 )
 
 // Check reports what would keep Run from starting or voting, and changes nothing. The node may be running.
@@ -33,6 +34,11 @@ func Check(settings *config.Node) (store.Inspection, error) {
 	}
 	if settings.ArchiveDirectory != "" {
 		err = errors.Join(err, store.InspectArchiveDirectory(settings.ArchiveDirectory, settings.RosterFile))
+	}
+	if settings.TimeFile != "" && !settings.IsFollower() {
+		if pathError := timefile.CheckPath(settings.TimeFile, inspection.IsLocked); pathError != nil {
+			err = errors.Join(err, fmt.Errorf("time_file: %w", pathError))
+		}
 	}
 	return inspection, errors.Join(err, checkListenAddresses(settings, inspection.IsLocked))
 }

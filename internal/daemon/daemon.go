@@ -59,7 +59,12 @@ func runNode(ctx context.Context, settings *config.Node, environment Environment
 	}
 	apiConfig := newAPIConfig(settings, environment)
 	apiConfig.GetBackend = func() api.Backend { return member.GetNode() }
-	server, err := api.NewServer(apiConfig)
+	var server *api.Server
+	stopTimeFile, err := startTimeFile(ctx, settings, environment, member)
+	if err == nil {
+		defer stopTimeFile()
+		server, err = api.NewServer(apiConfig)
+	}
 	if err != nil {
 		// A run that ends at once releases the data directory and the peer address.
 		ended, cancel := context.WithCancel(ctx)

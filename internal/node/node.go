@@ -27,6 +27,7 @@ import (
 	"github.com/hillcrest-clearing/quorate/internal/repair"
 	"github.com/hillcrest-clearing/quorate/internal/store"
 	"github.com/hillcrest-clearing/quorate/internal/store/superblock"
+	"github.com/hillcrest-clearing/quorate/internal/timefile"
 	"github.com/hillcrest-clearing/quorate/internal/timekeeper"
 	"github.com/hillcrest-clearing/quorate/internal/timesource"
 	"github.com/hillcrest-clearing/quorate/internal/transport"
@@ -48,6 +49,8 @@ type Environment struct {
 	// WrapNetwork, if not nil, is placed between the node and its transport in each epoch. It gets that epoch's
 	// settings, the transport's send and the node's handle, and returns the functions to use instead.
 	WrapNetwork func(settings *config.Node, send SendFunc, handle HandleFunc) (SendFunc, HandleFunc)
+	// TimeFileMachine has the clocks of time_file. It is nil for the operating system's.
+	TimeFileMachine *timefile.Machine
 	// AddProcessors is that of store.Adoption.
 	AddProcessors func() (restore func())
 	// HandleOpen, if not nil, gets each opened Service before that runs.

@@ -30,15 +30,18 @@ const defaultNTSPort = ":4460"
 
 // Settings select a source.
 type Settings struct {
-	// Address is time_source: "nts://HOST[:PORT]", "ntp://HOST:PORT", or "system" for the host clock.
+	// Address is time_source: "nts://HOST[:PORT]", "ntp://HOST:PORT", "phc://DEVICE", or "system" for the host clock.
 	Address string
 	// SystemClockError is added to the kernel's maxerror.
 	SystemClockError time.Duration
 	// CAFile is nts_ca_file, or empty for the host's roots.
 	CAFile string
+	// PHCTimescale is phc_timescale, and PHCError is phc_error.
+	PHCTimescale string
+	PHCError     time.Duration
 }
 
-// Validate checks the settings time_source, system_clock_error and nts_ca_file.
+// Validate checks the settings.
 func (s Settings) Validate() error {
 	_, err := s.newSource(nil)
 	if err == nil {
@@ -63,13 +66,15 @@ func (s Settings) newSource(localCounter counter.Counter) (Source, error) {
 	switch isValid := evidence.ValidateAddress(hostPort) == nil; {
 	case scheme == "nts" && isValid:
 		return &ntsSource{counter: localCounter, address: hostPort, caFile: s.CAFile}, nil
-	case s.Address != "system" && (scheme != "ntp" || !isValid):
-		return nil, fmt.Errorf(`time_source is %q, expected "ntp://HOST:PORT" (the usual port is 123), "nts://HOST[:PORT]" or "system"`,
-			s.Address)
+	case s.Address != "system" && (scheme != "ntp" || !isValid) && (scheme != "phc" || hostPort == ""):
+		return nil, fmt.Errorf(`time_source is %q, expected "ntp://HOST:PORT" (the usual port is 123), "nts://HOST[:PORT]", `+
+			`"phc://DEVICE" or "system"`, s.Address)
 	case s.CAFile != "":
 		return nil, fmt.Errorf(`nts_ca_file is set, but time_source is %q, which is not authenticated: use "nts://HOST"`, s.Address)
 	case scheme == "ntp":
 		return &ntpSource{counter: localCounter, address: hostPort}, nil
+	case scheme == "phc":
+		return s.newPHCSource(hostPort, localCounter)
 	case s.SystemClockError <= 0:
 		return nil, errors.New(`time_source is "system" and system_clock_error is not set, or is not positive: ` +
 			`set it to a bound on the host clock's error, such as "1ms", because some daemons report a maxerror of 0`)

@@ -34,28 +34,44 @@ func readKernelClock() (timex unix.Timex, err error) {
 	return timex, err
 }
 
-func (s *systemSource) ReadSample(context.Context) (clock.Sample, error) {
-	before := s.counter.Read()
-	timex, err := s.readKernelClock()
-	after := s.counter.Read()
+// readSynchronizedClock returns the result of readKernelClock, or an error if no daemon maintains it.
+func readSynchronizedClock(readKernelClock func() (unix.Timex, error)) (unix.Timex, error) {
+	timex, err := readKernelClock()
 	if err != nil {
-		return clock.Sample{}, fmt.Errorf("system clock: adjtimex: %w", err)
+		return timex, fmt.Errorf("system clock: adjtimex: %w", err)
 	}
-	maxError := time.Duration(timex.Maxerror) * time.Microsecond
-	if maxError < 0 || maxError >= unsynchronizedMaxError {
-		return clock.Sample{}, fmt.Errorf("system clock is not synchronized: maxerror is %s, expected less than %s; "+
+	if maxError := getMaxError(&timex); maxError < 0 || maxError >= unsynchronizedMaxError {
+		return timex, fmt.Errorf("system clock is not synchronized: maxerror is %s, expected less than %s; "+
 			"start chrony or a PTP daemon",
 			maxError, unsynchronizedMaxError)
+	}
+	return timex, nil
+}
+
+func getMaxError(timex *unix.Timex) time.Duration {
+	return time.Duration(timex.Maxerror) * time.Microsecond
+}
+
+// newKernelSample returns now ± errorBound between the counter values before and after, with the leap second that timex announces.
+func newKernelSample(timex *unix.Timex, now evidence.Time, errorBound, before, after time.Duration) clock.Sample {
+	return clock.Sample{
+		Estimate:      clock.NewEstimate(evidence.Interval{Earliest: now.Add(-errorBound), Latest: now.Add(errorBound)}, before, after),
+		AnnouncesLeap: timex.Status&(unix.STA_INS|unix.STA_DEL) != 0,
+		IsLeapDeleted: timex.Status&unix.STA_DEL != 0,
+	}
+}
+
+func (s *systemSource) ReadSample(context.Context) (clock.Sample, error) {
+	before := s.counter.Read()
+	timex, err := readSynchronizedClock(s.readKernelClock)
+	after := s.counter.Read()
+	if err != nil {
+		return clock.Sample{}, err
 	}
 	fractionUnit := time.Microsecond
 	if timex.Status&unix.STA_NANO != 0 {
 		fractionUnit = time.Nanosecond
 	}
 	now := evidence.Time(time.Duration(timex.Time.Sec)*time.Second + time.Duration(timex.Time.Usec)*fractionUnit)
-	errorBound := maxError + s.clockError + timexResolution
-	return clock.Sample{
-		Estimate:      clock.NewEstimate(evidence.Interval{Earliest: now.Add(-errorBound), Latest: now.Add(errorBound)}, before, after),
-		AnnouncesLeap: timex.Status&(unix.STA_INS|unix.STA_DEL) != 0,
-		IsLeapDeleted: timex.Status&unix.STA_DEL != 0,
-	}, nil
+	return newKernelSample(&timex, now, getMaxError(&timex)+s.clockError+timexResolution, before, after), nil
 }

@@ -195,7 +195,7 @@ func (m *member) startProcess(faults faultnode.Faults) error {
 			"--host-faults=" + strconv.FormatBool(m.runner.hasHostFaults()),
 		}), &faults
 	}
-	command.Arguments = slices.Concat(command.Arguments, m.keyArguments)
+	command.Arguments = slices.Concat(command.Arguments, m.keyArguments, m.listTimeFileArguments())
 	if !m.isLeftOut {
 		command.Arguments = append(command.Arguments, m.runner.restores.arguments...)
 	}
@@ -273,6 +273,7 @@ func (m *member) runClients(ctx context.Context) {
 	clients.Go(func() { m.usage.sampleUsage(ctx, m) })
 	clients.Go(func() { m.observer.RunProbes(ctx, func() bool { return !m.isByzantine.Load() }) })
 	defer m.recordActions()
+	defer m.recordTimeFileReads()
 	groupSize := time.Duration(max(m.runner.plan.Nodes, probedGroupSize))
 	for interval := impairedProbeInterval; wait.ForDuration(ctx, interval*groupSize/probedGroupSize); {
 		if interval = impairedProbeInterval; m.isByzantine.Load() {

@@ -53,6 +53,7 @@ func (m *member) waitForService(ctx context.Context) (failedStep string) {
 		{"become ready and catch up", func(context.Context) bool { return !r.checkImpaired(m.index) }},
 		{"fetch its history", m.observer.HasHistory},
 		{"serve fresh time", func(ctx context.Context) bool { return m.observer.ProbeTime(ctx, true).IsSuccess() }},
+		{"give time in time_file", m.newTimeFileCondition()},
 		{"publish", m.observer.PublishProbe},
 		{"serve a 404, a search and an export", m.observer.HasCompleteAnswers},
 		{"count its own time source again", m.observer.HasCorrectSource},

@@ -111,6 +111,7 @@ func Check(run *history.History, outages history.Spans) Violations {
 		generations = append(generations, generation)
 	}
 	c.checkTimeAnswers()
+	c.checkTimeFileReads()
 	c.checkRounds()
 	c.checkIsolation()
 	c.checkVerdicts()

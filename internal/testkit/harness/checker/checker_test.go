@@ -203,6 +203,9 @@ func TestTime(t *testing.T) {
 			serveStaleTime(r)
 			addCondition(r, 1, history.SourceFaulty, 3000, 6000)
 		}},
+		{"stale time in time_file", checker.TimeInterval, func(r *run) {
+			r.TimeFileReads = []history.TimeFileRead{{Span: r.TimeAnswers[0].Span, Interval: newInterval(2999, 3002)}}
+		}},
 		{"time ahead", checker.TimeInterval, func(r *run) { r.TimeAnswers[0].Interval = newInterval(5002, 5003) }},
 		{"round older than max_round_age", checker.TimeInterval, func(r *run) {
 			r.TimeAnswers[0].RoundID, r.TimeAnswers[0].RoundInterval = "b", newInterval(2900, 2910)

@@ -45,6 +45,7 @@ type History struct {
 	Listings       []Listing
 	Outcomes       []Outcome
 	TimeAnswers    []TimeAnswer
+	TimeFileReads  []TimeFileRead
 	Rounds         []Round
 	Statuses       []Status
 	Accusations    []Accusation
@@ -80,6 +81,7 @@ func (h *History) Merge(fragment *History) {
 	h.Stalls = append(h.Stalls, fragment.Stalls...)
 	h.GroupRestores = append(h.GroupRestores, fragment.GroupRestores...)
 	h.TimeAnswers = append(h.TimeAnswers, fragment.TimeAnswers...)
+	h.TimeFileReads = append(h.TimeFileReads, fragment.TimeFileReads...)
 	h.Rounds = append(h.Rounds, fragment.Rounds...)
 	h.Statuses = append(h.Statuses, fragment.Statuses...)
 	h.Accusations = append(h.Accusations, fragment.Accusations...)
@@ -187,6 +189,16 @@ type TimeAnswer struct {
 	RoundID       string
 	RoundInterval evidence.Interval
 }
+
+// TimeFileRead is a time that a reader of the member's time_file got during Span.
+type TimeFileRead struct {
+	Member   int
+	Span     timeline.Span
+	Interval evidence.Interval
+}
+
+// IsPhysicalMachine reports whether the time_file of member has no hypervisor's clock, and so relies on its counter.
+func IsPhysicalMachine(member int) bool { return member%4 == 1 }
 
 // Round is a request for a round that the member has just served.
 type Round struct {

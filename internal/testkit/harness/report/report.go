@@ -156,6 +156,7 @@ func (b *builder) countObservations() {
 
 func (b *builder) countExtendedProbes() {
 	counts := map[string]int{"outcome": len(b.run.Outcomes), "restore_group": len(b.run.GroupRestores)}
+	counts["time_file"] = len(b.run.TimeFileReads)
 	for _, listing := range b.run.Listings {
 		if listing.IsSuccess() {
 			counts[string(listing.Kind)]++
