@@ -16,7 +16,6 @@ import (
 
 	"github.com/hillcrest-clearing/quorate/evidence"
 	"github.com/hillcrest-clearing/quorate/internal/attestation"
-	"github.com/hillcrest-clearing/quorate/internal/textfile"
 	"github.com/hillcrest-clearing/quorate/internal/wire"
 )
 
@@ -52,6 +51,9 @@ func formatList(values []uint64) string {
 	return string(list[:len(list)-1])
 }
 
+// maxBodySize exceeds the size of a roster with evidence.MaxMemberCount members.
+const maxBodySize = 16 << 20
+
 // FetchBody truncates a body that is longer than any valid one.
 func (c *Connection) FetchBody(ctx context.Context, path string, parameters url.Values) ([]byte, error) {
 	body, err := c.OpenResponse(ctx, path, parameters)
@@ -59,7 +61,7 @@ func (c *Connection) FetchBody(ctx context.Context, path string, parameters url.
 		return nil, err
 	}
 	defer body.Close()
-	return io.ReadAll(io.LimitReader(body, textfile.MaxSize))
+	return io.ReadAll(io.LimitReader(body, maxBodySize))
 }
 
 // FetchRoster returns the adopted epochs with verified signatures. The caller merges them with a roster that it trusts.
