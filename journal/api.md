@@ -64,3 +64,62 @@ alternating runs. It duplicated logic, and was dropped.
 
 The first version counted each source without a verdict as failed while rounds failed. But without an agreed time no source
 has a verdict, so it would have reported every member as failed. The margin is now at most -1 in that state, and accuses nobody.
+
+## Rules and limits in detail
+
+As built at `dea746a49`.
+
+### Deadlines
+
+```json
+{"id": "halt-8842", "body": "ABC halted", "not_after": "2027-01-06T14:30:02Z"}
+```
+
+A bulletin with `not_after` is delivered only if its `interval.latest` is at or before that instant, which every voter checks. Otherwise it is *dropped*:
+it has no sequence and is never delivered. Compute the deadline from [`/v1/time`](../docs/api.md#time), not from the client's clock.
+
+| Request | Answer |
+| --- | --- |
+| Every bulletin is dropped | 410 `expired`. No earlier attempt with those ids is delivered either. |
+| Some items of a batch are dropped | 207 and `{"bulletins": [records], "dropped": [indexes]}`. The others keep their order, and their sequences have no gap. |
+| The `id` is delivered already | Its first record, whatever the deadline. `not_after` is not part of the content, the record or the proof. |
+| The `id` was dropped | It is new again, so a later `not_after` publishes it. |
+
+A bulletin is dropped at once if its deadline is nearer than the node's *lead time*: 20 ms plus two round trips, and more above 64 members. A deadline that passes in flight
+delays the node's later bulletins by two cycles, and by up to 0.5 s more if that has just happened. Each such miss doubles the lead time, and five
+block lifetimes (10 s) without one halve it. So short deadlines cannot starve other publishers.
+
+**In an outage,** the answer depends on what the node can know:
+
+| The bulletin | Answer |
+| --- | --- |
+| Has left the node | None until a quorum is back, or 504 at the timeout. The others may have stamped it in time, and can deliver it however late. Its proof then shows the [late release](../docs/auditing.md#cutoffs). |
+| Has not left, and has no `id` | 410 by the deadline. |
+| Has not left, and has an `id` | 503: this request is not published, but a restarted or [second process](../docs/network.md#two-processes-with-one-key) may have delivered a copy. 504 if other items of the batch are delivered. |
+
+Repeat a request with an `id` to learn its outcome. Its 410 or 207 always waits for the deadline, and for a quorum's reply from after it.
+A subscriber that was cut off or down receives timely bulletins late: one that must not act on an old halt compares `interval.latest` with `/v1/time`.
+Other members' nodes may have seen the content of a dropped bulletin, though no honest one serves it.
+
+### Checksums in a stream
+
+A group whose disks are rolled back [without a mark](../docs/operations.md#restore-the-whole-group) can reuse sequences. To detect that, send `Quorate-Checksums: SENDER:CHECKSUM,...` with `after`, where a checksum
+is the first 12 hex digits of that record's `digest` as a decimal number. A node that has another record there answers 410 `position_invalid`. While it lacks one of the records, it sends only progress lines, whose cursor includes the pending comparisons.
+If it cannot read one, or its [checkpoint](../docs/storage.md#a-start-from-a-checkpoint) has skipped one, it compares a peer's certified copy. If it gets none, it answers 503 for an unreadable record, and keeps asking for a skipped one.
+The same header of the response has the checksums that the request omitted, including those of the cursor's pending comparisons. The header has no effect on any other record before the cursor.
+The response waits for the omitted checksums. If the comparisons need over 2 s, it starts with the others pending. A later mismatch ends the stream, and a request with its last cursor gets the 410.
+
+### Gaps
+
+A group that [continues from backups](../docs/operations.md#restore-the-whole-group) cannot know which sequences it had issued. Every sender therefore continues above a *floor*, the time of the restore in microseconds, about 1.8e15.
+The skipped sequences are a *gap*: each was never issued, or its bulletin is lost. So are earlier bulletins that no backup has. The status lists all gaps. They are final, and the id of a lost bulletin counts as new.
+
+| Request | Answer |
+| --- | --- |
+| A record or proof in a gap, or an export of only such sequences | 410 `not_stored` |
+| A search or export that may select a bulletin of a gap | The retained bulletins, with `may_be_partial` and `"lost": {"SENDER": 1800000000000000}`, the end of each sender's last such gap. An export has that in `Quorate-Lost`. |
+| The outcome of an id without a record | 410 `not_stored`, unless `from_time` says that the id was first used after the restore |
+| A stream, unless its `from_time` is after the gap | It continues. A progress line with `lost` precedes the sender's first record after the gap, and each later one repeats it. **If your last sequence of that sender is lower, you may have missed bulletins.** |
+
+A gap's bulletins can have any id or topic, and any time from their sender's last start, or from `window_bytes` bulletins earlier if that is later, until a few seconds after the restore.
+A member that joins later also starts above the floor. Its gap is in no `lost`: a progress line has the floor in `passed`.

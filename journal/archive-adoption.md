@@ -54,3 +54,23 @@ Moving them into sealed files of `archive_dir` was designed and not built. These
 - A rebuild writes the whole index locally, and a repair overwrites rows. Both must become work on one segment.
 - Lookups by height, sequence and time visit every run, oldest first. They need a catalog, which could be each sealed run's last entry per term, kept in a local run with the member's own ids.
 - `latest_per_key` and topic prefixes merge all runs in each step, and cursors are checked against a row. Today they work while `archive_dir` is not mounted.
+
+## Rules and limits in detail
+
+As built at `dea746a49`.
+
+### Adoption
+
+A node that has lost `data_dir` takes its history from `archive_dir`. **Mount that before the start:** the adoption of an epoch ends once the node has stored a peer's link in its place.
+
+1. It verifies each file of the epoch's earlier subdirectories as an auditor would, up to five at a time, with two cores each. The links must extend its chains, and its peers must not contradict the last ones.
+2. It derives the rows and the index. It copies the links into `data_dir` only if they are younger than `local_retention`, or that is not set.
+3. It puts an empty file `NAME@SUBDIRECTORY` into its own subdirectory, in place of a second copy. **Keep the earlier subdirectories.** It never writes to them, and fetches a file that disappears.
+
+After a [start from a checkpoint](../docs/storage.md#a-start-from-a-checkpoint), that runs while the node is live, and needs `fetch_history`. The node then fetches the links of a missing, damaged or forged file, and continues with the next one.
+Otherwise it precedes the rejoin, and ends at such a file. Either ends at links that are declared lost. A crash repeats at most five files. The node's earlier cursors stay invalid. [Performance](../docs/performance.md#history-size) has the speed.
+
+After a restore, the files may have the only copy. So a node with that mark in `ORIGIN`, or in a recovery, waits for an `archive_dir` that it cannot read, and no link is declared lost until it has adopted every epoch.
+It also copies into `data_dir` the links of files that follow a lost one, or that are newer than its backup. It takes the ancestors of the closing's heads, and of each file's last links
+unless its peers or a later file contradict those. If the epoch's replaced keys and `f` members are a quorum, a peer must prove such last links.
+If the last file ends before a link's certificate, and no peer has the next links, that link is lost too.

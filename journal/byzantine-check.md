@@ -6,7 +6,7 @@ the fixes below, and no human has reviewed any of it.
 
 ## Promises
 
-[docs/testing.md](../docs/testing.md#byzantine-members-from-outside) describes the faults. All rules of the fourth check apply, and these are new or stricter.
+[docs/testing.md](../docs/testing.md#acceptance-tests) describes the faults. All rules of the fourth check apply, and these are new or stricter.
 
 | Promise | Rule | Check |
 | --- | --- | --- |

@@ -24,3 +24,16 @@ four test nodes passed two holes, recovered and served every other bulletin in 1
 It does so only while it counts as having lost votes, so that is the state of an older backup, which the rejoin already allows for. Making the guard ignore such a head would have changed a voting rule.
 `model/closing` lowers such a head whatever the peers answer, beside a liar, an intact member and a left-out one. Doing so at an intact voter is a mutation, which certifies a sequence twice.
 The dropped locks were not delivered at that member, and their predecessor is unreadable. The links then lie beyond the closing, as those of a left-out member do.
+
+## Rules and limits in detail
+
+As built at `dea746a49`.
+
+### Holes
+
+One loop, in `internal/repair`, fetches damaged links, the last links of closed epochs and skipped links. It works on any hole that a peer can serve, and keeps the damaged ones as intervals of heights.
+
+If no peer supplies the next link of a chain, the node asks every member outside `restore_without` for the lowest later one that it can supply, and continues at the lowest answer. That link needs a confirmation or the closing.
+Each link of the hole gets a row without a record, 62 bytes. It then counts as damaged: reads and id lookups stop there, and the node stores it once a peer has it.
+A restored member whose own head is such a link reports its last intact one instead, as if its backup were older.
+After a [recovery](../docs/operations.md#restore-the-whole-group) has declared a link lost, reads pass it, and `archive_dir` gets an empty `.lost` file for it. Only wrong bytes make a member report a hole. A missing or inaccessible file makes the others wait.

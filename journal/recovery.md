@@ -80,3 +80,38 @@ without the mark, count among the `f` with the liars. `TestFewClaimsSufficeOnlyW
 A closing is one block with an entry for each head, and a block had at most 1,024. A certificate may now have `n+1`. A relay's block keeps the old limit, which the 128-byte bitmap of
 rejections needs; no vote of a closing rejects anything. Splitting the closing into several blocks would have needed a rule that binds them, and a Merkle root of the heads a new form of proof.
 At 4,096 members the certificate has 358 KB. Only the evidence is tested at that size: no group of more than 1,000 processes has run.
+
+## Rules and limits in detail
+
+As built at `dea746a49`.
+
+### Recovery
+
+If fewer than `n-q+1` members have [all their state](../docs/storage.md#lost-state), as after a [restore of the whole group](../docs/operations.md#restore-the-whole-group), a delivered link may be on no disk.
+So it may if more than `f` report lost state and fewer than `n-q+1+f` claim to have all, since `f` claims can be false.
+The group then votes no more in that epoch, and closes it into a [self-successor](../docs/epochs.md#upgrade).
+
+| Step | Rule |
+| --- | --- |
+| Merge | A [rejoining](../docs/architecture.md#every-start-is-a-rejoin) node fetches the links and locks of every member that is not in `restore_without`, and then signs a *loss statement*. |
+| Seal | `f+1` statements seal every node, so liars cannot start a recovery. They replace the seal for a signed successor. |
+| Decide | As above. The successor's `sequence_floor` is the start of its ballot in microseconds, which must follow the voter's seal. Its `losses` are the skipped links, and those of earlier epochs, that all those members lack once they have [adopted](../docs/storage.md#adoption) their archives. |
+| Continue | Each sender continues above the floor. Voters accept no sequence above their trusted time in microseconds, so the floor exceeds every lost sequence, also of a recovery that was rolled back. |
+| End the loss | A process that started before the floor has cast no vote in the new epoch, and counts as intact there, unless it has seen the floor in the future. |
+
+A closing that has a prepare certificate in some backup is completed as it stands, and the group then recovers from the next epoch. A restart of the whole group before the new epoch's first votes repeats the recovery too.
+
+A member that was left out has a longer chain, never another one. It exports the excess, and serves the retained history. If it has an epoch that the group has lost, the rosters with the later floor count,
+provided that a quorum of the node's current keys has signed their last recovery, more than `f` peers have adopted them, and the node's epoch has no link after that floor. Peers that refuse the node's handshake supply them.
+
+### Conflicting histories
+
+Two members can have different bulletins at one sequence after a restore without the mark in `ORIGIN`, or under an earlier release. Nodes compare their delivered links with one peer after another,
+and find that within seconds if enough peers have those links. A conflict outlasts a restart and a change of the roster.
+At its start a node asks all peers at once, and reads wait a few seconds for a quorum to agree. It is not live while it cannot compare a quorum's heads.
+It compares fetched links with its peers before it stores them, unless it has been live since its last outage, or `f+1` peers have stayed connected since before those links.
+
+| Problem | Meaning | The node | You |
+| --- | --- | --- | --- |
+| `peer_history_conflict` | At most `f` peers report other links. | Reports it. | Ask those members for their status. |
+| `history_conflict` | More than `f` do, or an epoch's closing does, for the named senders. One suffices if it has another certified link than unproven fetched history, or if fewer than `f` peers neither do so nor lack the link. | Is not ready, and answers 503 `storage_unavailable` to each read that covers such a sender, and to each publish if that sender is itself. It gives its peers none of that sender's links or ids, and deletes nothing. | Stop it, move `data_dir` aside as evidence, and start it with an empty one. |

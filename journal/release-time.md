@@ -58,3 +58,17 @@ With only a new ALPN name, the old node logs `client requested unsupported appli
 is the only text of ours that reaches its log, so the advice to upgrade is offered as a second name.
 
 The compatibility tests read two whole groups that f8b9345 wrote. With `xz` at its default window they took 1.35 and 1.51 MB, and with `-9`, which spans the nodes' shared signatures, 0.56 and 0.63 MB.
+
+## Rules and limits in detail
+
+As built at `dea746a49`.
+
+### Release times
+
+A supplier can omit or replace the certificates in a valid chain, which would make [timely bulletins](../docs/auditing.md#cutoffs) late or unproven. So if a link has no prompt release time,
+or its certificate is more than a window away, the node asks its peers for earlier confirmations: one peer first, and then all reachable ones, up to 100.
+It keeps the earliest, and asks again until `n-f-1` peers have answered (50 above 100 members).
+A run without certificates that exceeds one message is downloaded in fragments, once `f+1` peers offer one of that size.
+
+Links of the current epoch are delivered first and reviewed in the background, so a proof can gain an earlier release time just after a catch-up. An improved link is stored a second time.
+A period is copied to `archive_dir` only after its review. A node reviews the files of the second release once, and writes one again if a peer has earlier release times.

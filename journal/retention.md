@@ -92,3 +92,83 @@ was reported as a fault of the disk. Such a request now loses its connection.
 
 A wipe late in a harness run (`scenarios/late-wipe.toml`) showed two more things. The checker took "ready" to mean that a wiped node has all its old records again, so it now
 waits for `unfetched_count` to be 0. And by reading: a stream that was behind the fetch said `live`, although it could not reach the present.
+
+## Rules and limits in detail
+
+As built at `dea746a49`.
+
+### Retention
+
+By default a node keeps everything in `data_dir`. After `quorate archive init /mnt/archive/quorate`, with these [settings](../docs/configuration.md#retention) it keeps 30 days there:
+
+```toml
+archive_dir = "/mnt/archive/quorate"
+local_retention = "720h"
+```
+
+1. When a period ends, the node writes its links to `archive_dir`, in files of up to about 64 MiB. A file gets its name only after it
+   is synced, read back and verified with all its signatures, on one core. The history from before the setting is copied too.
+2. After `local_retention`, the node reads each file again, and then deletes the period's local segments. The rows and the index stay.
+3. Every read, stream, cursor, id and peer's catch-up works as before. A read of a moved link decodes about 1 MiB of its file.
+
+Retention also works on a full `data_dir`, and then copies a damaged link from the peers. If none has it, it frees the older links all the same.
+A damaged row is derived in memory from its record. If that is damaged too, the node frees at most the periods before it, and keeps their certificates.
+What was stored without `local_retention` leaves in steps, each once a quarter of the rest has that age.
+The node then punches holes into the segment, so copy `data_dir` with a tool that keeps files sparse. A file system without holes frees only whole segments.
+
+```
+/mnt/archive/quorate/epoch-1-5be1c0de8a7f3d21/000000/2027-01-06T140000Z-9c41d07e52b3a6f8_000000412873-000000468102.export
+```
+
+A file is an unsigned export: `quorate verify --roster roster.json FILE` and the second verifier check it alone, given the roster of any epoch.
+Its name has the time of its first link, a random part, and its position in this node's delivery order. A wiped node starts another
+subdirectory, and [adopts](../docs/storage.md#adoption) the files of the earlier ones. The node never deletes a file: it moves a damaged or rewritten one to `superseded/`. `.index/` is a cache, and `checkpoints/` lets the archive [prove a period](../docs/auditing.md) complete.
+Each write, also a repair, takes a new name, so a backup needs only the new files. If a restored backup has several files with the same links, the node keeps one that is intact, with the earliest release times of them all.
+Intact files that overlap with other bounds, as after a change of `archive_period`, can both stay. Each then gets those release times.
+A file that is rewritten with earlier release times gets `.r1`, `.r2` and so on after the random part, and can become several shorter ones. If a restored backup has several revisions, the node uses the highest.
+If it has only earlier ones, the node notices that at its start or within about a minute, and reviews those files again.
+
+With 4 members on one busy AMD EPYC, moving 5 million bulletins (1.6 GB) took 101 s. A moved record then took 6 ms instead of 1 ms. `quorate verify` checked a file of 63 MB in 0.5 s, and the second verifier in 50 s.
+
+| Failure | Result |
+| --- | --- |
+| `archive_dir` is full or not mounted | The status has `archive_unavailable`. Nothing more is removed, and commits continue. Reads of moved links, and publishes that repeat one of their ids, get 503 `storage_unavailable`, which names the directory. |
+| `archive_dir` has no space to rewrite a file with earlier release times | The status has `archive_unavailable` until the rewrite succeeds. The earlier file is served meanwhile. |
+| `archive_dir` does not answer a call within 5 s | The same. Other reads wait for that time once, and a shutdown does not hang. |
+| A file is damaged or missing | A read that needs it gets that error with its path, and the node writes it again from its own copy or from its peers. Without a read, it lists all subdirectories at its start and then one a second, and checks one random file a minute. |
+| No peer has some of those links | The node fetches the others around them, as shorter files, and goes on asking. It probes two links of each lost period, and the next one that each asked peer names before it reports `history_unavailable`. |
+| A member returns with some of them | The node then probes the ends of up to 16 gaps, and what the peers name, after every 16 lost periods. With one gap, the report ends within about two minutes. |
+| `archive_dir` is lost for good | Run `quorate archive init`, and the node fills it again. So copy files to other media, and do not move them. |
+| A file has other links than `data_dir`, as after a restore | Those links are never served. The node writes the matching ones that no other file has to new files, and then moves the file to `superseded/`. Until then the status has `archive_unavailable`, and the local links of its span stay. If the file is also damaged and no peer has its links, move it away. |
+
+A node writes only into an `archive_dir` that `quorate archive init DIRECTORY` has marked, or that has archive files of its group, so it never fills an unused mount point.
+A peer serves each member at most 64 MiB a second divided by the size of the group, or by 64: at 61 members, a full file takes at least a minute from one peer alone.
+
+### A start from a checkpoint
+
+A node with an empty `data_dir` first asks 64 random peers for their latest checkpoint, and all if one has an offer. If that has more than `catch_up_limit` bulletins, or `f+1` peers store more than 512 bytes for each (102 MB by default, with the moved files), the node fetches
+only each sender's head in it. It then votes, publishes and is ready.
+A closed epoch is skipped in the same way, unless the node has kept an earlier one. With `fetch_history`, the node then fetches the rest, oldest first, while it is live and for half of the time.
+If retention has moved the first links above the skipped ones, that fetch finishes only while `archive_dir` is available.
+A fetched bulletin is stored once no [earlier one](../docs/guarantees.md#order-across-senders) of another sender can be missing, unless that is declared lost or no connected member supplies it.
+The node then lacks that sender's later bulletins of the epoch too. A search or stream of all senders stops there as for a skipped bulletin, and one with another `sender` does not.
+
+| Request that needs a skipped bulletin | While it is fetched | With `fetch_history = false` |
+| --- | --- | --- |
+| Record, proof, export, search | 503 `catching_up` | 410 `not_stored` |
+| Stream | Follows the fetch, with `live` false | 410 `not_stored` |
+| Search with `allow_stale=true` | What the node has, with `may_be_partial` | The same |
+
+A search or export whose `from_time` is `max_stamp_width` after both the checkpoint and the certificates of the node's first links needs none, and neither does a stream from a later position.
+A proven export also needs them if its start checkpoint ends with a skipped bulletin, and precedes the node's checkpoint or those certificates.
+The status has the warning `history_incomplete`, and `storage.unfetched_count`. Until the node has everything, it counts against the [fault margin](../docs/operations.md#fault-margin).
+
+**Ids stay idempotent.** The node always fetches its own member's skipped bulletins, also with `fetch_history = false`, for which one peer that has them suffices.
+Until it has all of them, and their digests lead to its later links, it asks its peers about each id, and accepts the answer that `f+1` of them give. That adds one or two round trips to a publish with an id, which gets 503 `catching_up`
+if fewer than `f+1` reachable members have those bulletins. The node does not store the record that it then returns, so a read of it can still be refused.
+
+If no member has them, publishes with a new id get 503 until a [restore of the whole group](../docs/operations.md#restore-the-whole-group), from its present data directories, declares them lost.
+
+With 4 nodes and 5 million old bulletins on one busy AMD EPYC, an emptied node was ready after 2.2 s and had everything after 153 s. With `catch_up_limit = 0`, it took 61 s for both.
+A node that had published half of them in the last four hours was ready after 2.1 s. A publish with an id then took 8 ms instead of 6, and a batch of 10,000 ids 0.6 to 1.8 s instead of 0.2.
+At 61 members and 1,000 bulletins a second, 20 wiped nodes were ready within 5.4 s (`scenarios/checkpoint-start.toml`).

@@ -138,3 +138,102 @@ Measured with the first version of the drawn relay, in simulated time:
 
 - Silent relays that draw and win in a row, at 61 members: 4 cost 0.5 s, 6 cost 1.9 s and 8 cost 7.6 s. With 10, the batch outlived its 10 s stamp width.
 - After a drop to 1 MB/s, 10 members changed the relay 13 times in 10 s and 4 times in the next 10 s, without a retry. The ranked design made no change.
+
+## Bounds, faults and checks
+
+As built at `dea746a49`.
+
+### The model
+
+Four packages model one sender's chain, since senders are independent. The scheduler stands for the network and the proposers, and Byzantine
+members complete any quorum. Each package checks its properties in every reachable state, and lists *mutations*, each of which drops
+or misreads one rule. A test requires a violation for each mutation, and `-v` prints the counterexamples.
+
+| Package | Covers | Properties |
+| --- | --- | --- |
+| `model` | Echoes, locks, readies, complete answers, rejoin, seals and the upgrade, with power losses, wipes and rollbacks | All deliveries lie on one chain. No round certifies two conflicting links. Any `q` answers, and any prepared closing, include every delivered link. If the liars fall silent and further voters stop within the fault bound, the others finish or outrank every lock, deliver whatever any node has, and can all restart at once or close the epoch. |
+| `model/stamps` | The times in votes, with inexact clocks | A link exists by the end of its interval, and has no certificate before the start. No complete answer for a time from its release time on omits it. |
+| `model/sender` | Openings, batches and drops, with a Byzantine relay and a sender that loses its disk | No false equivocation, no id delivered twice, no dropped batch delivered, and no deadlock. |
+| `model/progress` | Privilege, young locks and the pause after a replacement, with an *active* liar that hides certificates | An honest sender gets a delivery, and a lock is finished or outranked, within one finishing timeout and two attempts for each hidden certificate, plus one. A finisher also waits once for each. |
+| `model/poll` | A collected poll with a faulty collector, wipes, seals and outranked locks | A certificate covers every delivery before its nonce. An outranked lock prevents no signature. |
+
+| Package | Exhaustive bounds | States | With `-deep` |
+| --- | --- | --- | --- |
+| `model` | n = 4 or 5, up to 3 links or 3 rounds; one liar, or two wipes | 1.3 million | Also n = 6 and 7, 3 links in 3 rounds, and more faults at once: 14 million more |
+| `model/stamps` | n = 4, 2 links, 4 ticks | 72,000 | |
+| `model/sender` | 6 signed entries | 56,000 | 8 entries: 2.4 million |
+| `model/progress` | n = 4, 3 hidden certificates | 215,000 | 5 certificates: 2.2 million more |
+| `model/poll` | n = 4, one height | 518,000 | |
+
+`model` also runs 9,000 random executions, or 900,000 with `-deep`, at n = 4, 6, 7 and 8, with 4 links, 6 rounds and 8 wipes or rollbacks.
+`TestProductVotersFollowTheModel` replays 1,200 more, or 120,000, on package `voter`. After each step it compares the verdicts, refusals too, the locks with
+their rounds, and the complete answer. Seals, the timing of a rejoin, and the limits on proposers are not compared.
+
+The models omit the window, rate limits and the choice of the relay. `model/progress` assumes that a rejected sender tries again at once, and a finisher after the finishing timeout. All assume
+a fixed set of Byzantine members: one whose key is stolen later can sign old blocks, so it counts among the `f` in earlier rejoins too.
+Their tests are excluded under `-race`.
+
+### The simulator
+
+A seed determines the group (1 to 10 members, mostly 4 to 7, and 25 for one seed in 50), the latencies, the load, the faulty members and a random
+subset of the faults. A schedule injects faults for 3 to 18 block lifetimes, and then repairs the hosts and links. In half of
+the schedules the faulty members stay active after that. A failure prints its replay command. A seed replays exactly
+on the same code; a change to a state machine or to the simulator gives it another schedule.
+
+| Fault | Forms |
+| --- | --- |
+| Network | Delay, reordering, loss, duplication, delivery to a later process, two-way and one-way partitions, single cut links |
+| Host | Pause, suspend, crash with the write in progress kept or lost, power loss of the whole group, slow disk, wipe, rollback to a backup |
+| Clock | Counters at the drift bound, and beyond it on faulty members; silent, wide and false sources |
+| Sender | Two hosts with one key; conflicting batches, stamps and opening entries; backdated, reused and future rounds; floods at and beyond the window |
+| Sender and relay | Shows an echo or confirmation certificate, at once or late, to one member that can send nothing and is then wiped or stopped for good. The echo of a rival keeps the others from rebuilding it. |
+| Relay | Censors, serves part of the group, delays, restamps the entries of others, hides certificates, confirms false rounds, holds a vote until after the voter's wipe |
+| Voter | Accepts or rejects everything, reports extreme times, signs invalidly, derives other certificates from one that it sees |
+| Peer | Replays messages and old entries; claims false heads, locks and terms; hides its state or floods tips in a rejoin; supplies gaps and wrong certificates |
+
+| Check | Fails when |
+| --- | --- |
+| `agreement` | Two conflicting links are delivered, or *could* be confirmed from the honest votes sent plus all faulty members |
+| `echo uniqueness`, `rank` | Conflicting links could be echoed in one round, or a rival in or after the round for which a link could be confirmed |
+| `durability` | After a write or a rejoin, a node lacks the lock of a link that is confirmed with its vote |
+| `sync before vote` | A ready vote leaves before its lock, of that round or a later one, is on disk |
+| `confirmation` | A link is delivered before a quorum, counting the faulty members, has stored it |
+| `completeness` | A node is complete through a time by which an honest node had delivered a link that its disk lacks |
+| `release time` | A link's release time ends before a quorum, counting the faulty members, held it, in a group of up to 10 |
+| `block lifetime` | A node votes outside a block's lifetime |
+| `order`, `evidence` | A delivery has a gap, no payload or no valid certificate, or a node publishes without knowing all of its earlier bulletins |
+| `outcome` | A batch is both reported as dropped and delivered |
+| `deadline` | An honest sender's delivered interval ends after its batch's deadline. `TestSchedulesWithDeadlines` runs such batches (`-deadline-seed-count`). |
+| `true time` | A served interval or a bulletin's interval misses the true time |
+| `round agreement` | Two honest nodes have different intervals for one round |
+| `no false equivocation`, `no false verdict` | An honest node accuses an honest sender, source or counter |
+| `no false blame` | An honest relay sends a certificate with an invalid vote |
+| `bounded state` | A node's locks for one sender exceed the window |
+| `encoding`, `no panic` | An honest message does not decode, or a state machine panics |
+| `convergence` | Within 90 simulated seconds of the repair, an honest node does not rejoin, publish, deliver every link that any honest node has ever delivered, or become current and complete |
+
+One schedule in 16 runs the clock protocol; the others take trusted time from an oracle, which is faster. One in 16
+encodes and decodes the honest broadcast messages.
+Signatures are placeholders and a write is atomic. So signature
+verification, `internal/store`, `internal/transport`, `internal/node` and false *messages* of the clock protocol are left
+to those packages' tests and to the harness.
+
+#### Large groups
+
+No random schedule reaches the rules for more than 100 members. `lag_test.go` tests them with 101. So does
+`TestLargeGroupReplacesSilentRelays`, in which the relay and `f-1` others fall silent, and all others must agree on a new relay after exactly one change.
+
+`TestLargeGroup` runs one fixed sequence with the roster's default limits: a cold start of all nodes, 3,000 bulletins/s, and then a crash of the relay and of the
+busiest sender, with a wiped disk if the fault bound allows one. It ends with the convergence check, and logs each phase's traffic by message type.
+By default it runs 61 members with 0 and 20 faulty, and 301 with 100 faulty, in 2 to 3 minutes on a busy machine. It is excluded under `-race`.
+
+```sh
+go test ./internal/testkit/sim -run TestLargeGroup -v -members 301 -faulty 100 -load 5s
+go test ./internal/testkit/sim -run TestLargeGroup -v -members 1000 -timeout 0
+go test ./internal/testkit/sim -run TestLargeGroup -v -members 1000 -faulty 333 -timeout 0      # several GB
+go test ./internal/testkit/sim -run LatencyOnSeparate -v -members 301 -uplink-mbit 8000 -slowdown 4   # with the costs of processors
+```
+
+`-first-seed` selects the seed. The faulty members win the first draws for two seeds in three, and each lies in its own random ways.
+Only six of them may also equivocate, hide certificates, have a twin, replay messages or derive certificates. Time comes from the oracle, the network has no faults,
+and `bounded state` is checked for ten senders after each input, and for all at the end. It prints the traffic for each bulletin.

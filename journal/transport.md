@@ -97,3 +97,61 @@ With 1,000 peers, an idle connection held 13.7 kB of heap and stack after a 200-
 ## Large groups
 
 Every pair keeps a connection. [scale-start.md](scale-start.md) has the cost of that at 1,000 nodes, and why unused links carry no heartbeats there.
+
+## Rules and limits in detail
+
+As built at `dea746a49`.
+
+### Addresses
+
+An address is a hint, and the key decides. While a member is unreachable, a node dials each of its candidates, at most 10, in this order:
+
+| Candidates | Count |
+| --- | --- |
+| Where the member last answered, or announced a move to | 2 |
+| Its *record*: its own roster address, which it signs and sends in each handshake | 1 |
+| The adopted roster, the applied copy of it, and a successor for which the node waits | 3 |
+| The latest addresses in `roster_file`, which the node checks each second | 3 |
+| Its record as another member relays it | 1 |
+
+- A node on a new disk needs one honest member whose correct address is in `roster_file`, or that can dial its `peer_listen`.
+- `peer_address` replaces all candidates of that member.
+- A candidate that does not answer delays the next by 125 ms, or 2.5 s at 1,000 members.
+- Each second a node asks one peer for the records of up to 32 unreachable members. A peer cannot forge one.
+- A faulty member can announce any `HOST:PORT` as its own, and so cause TLS handshakes there, at most 16 at once. Set `peer_address` or a firewall rule to restrict that.
+- The status has the first candidate as `address`, and the errors of the others in `last_error`.
+
+### Failure detection
+
+| Event | Up to 100 members | 1,000 members |
+| --- | --- | --- |
+| Heartbeat on an idle connection | after 0.75 to 0.9 s, then every 0.5 s | none, and a probe after 100 to 300 s |
+| A message that is no reply, and gets none | the heartbeat | a probe after 10 s |
+| A peer is unreachable | 1.4 to 1.5 s after its last byte, at both ends | 25 to 30 s after an unanswered message or probe |
+| A silent connection is closed and redialed | 4 s after its last byte | 80 s after that message or probe |
+| A peer that reads nothing is disconnected | after 30 s | after 10 min |
+| Delay between dials | 10 ms, growing to 0.5 s | 4 s, growing to 10 s |
+
+Above 100 members the periods are proportional to `n`, so a node sends about five probes and answers a second at any size.
+A closed connection is noticed at once. A paused or partitioned peer that a node does not talk to can stay `reachable` there until the next probe.
+Once one peer falls silent, the node probes all idle ones, so a node that is cut off knows it within twice the time in the table.
+`quorate status` shows why each unreachable peer is unreachable.
+
+### Starting
+
+Up to 100 members, a starting node dials all peers at once. In a larger group it dials the next `n/2` members of the roster, 32 at a time.
+A dial counts against that limit for at most 2.5 s at 1,000 members. The node dials the others once no further peer has connected for 5 s, so a pair that starts together runs one handshake.
+It then [asks](../docs/epochs.md#nodes-that-miss-a-change) the addresses that it has not dialed whether they run its epoch. That question and its answer use no TLS, so anyone can learn a node's epoch.
+
+Every pair stays connected, because a rejoin needs direct answers from `q-1` peers. An idle connection takes about 11 kB at each end, and up to 20 kB more once it has carried a large message.
+
+### Limits
+
+| Resource | Bound |
+| --- | --- |
+| Message | 8 MiB, doubled until it holds the largest chain of links with a window of payloads. With the default window it is 16 MiB from 390 to 1,001 members. |
+| Allowance of one connection | 32 MiB / (`f`+1), at least 64 KiB |
+| Send queue | One message of any size, or the allowance. Above that, up to 8 MiB while all queues total under 32 MiB. Further messages are dropped. |
+| Receive buffer | The allowance, rounded down to a power of two. Larger messages share four times the message limit, and must arrive within a timeout. Peers whose transfers take over 0.5 s a minute leave one of those four to the others. |
+| Inbound handshakes of a member | 10 a second, or 500/`n` if that is less, after a burst of 10, from the host that the node last dialed for it or from which it last connected. No other host can delay them. |
+| Other inbound handshakes | `n`+64 at once, 500 a second, 16 KiB each. At the first limit, the oldest one of the busiest host is closed. At the second, up to 25 hosts may still start 10 a second each, and further connections are closed at once. An IPv6 /64 prefix counts as one host. |
