@@ -13,6 +13,9 @@ type periodChain struct {
 	// sequences has the bulletins between the two heads.
 	sequences    SenderRange
 	reached, end Position
+	// firstSequence is that of the sender's first bulletin in the epoch if the period starts before it, and otherwise 0.
+	// The chain can start at that bulletin, since only opening entries precede it. An export may omit those.
+	firstSequence uint64
 	// visitedSequence is that of the last bulletin that the caller has received.
 	visitedSequence uint64
 	// held has the sender's sequences in the valid files of the epoch.
@@ -39,11 +42,14 @@ func newPeriodChains(start, end *periodBound) (periodChains, []*Roster) {
 			continue
 		}
 		rosters = append(rosters, roster)
-		earlierSequences := file.listEarlierSequences()
+		earlierSequences, startSequences := file.listEarlierSequences(), file.ComputeStartSequences()
 		for sender, member := range roster.Members {
 			chain := &periodChain{reached: Position{LastSequence: earlierSequences[member.Name]}}
 			if start != nil && roster.Epoch == start.part.Roster.Epoch {
 				chain.reached = getCheckpointHead(start.checkpoint, sender)
+			}
+			if chain.reached.LastSequence <= startSequences[sender] {
+				chain.firstSequence = startSequences[sender] + 1
 			}
 			if roster.Epoch == end.part.Roster.Epoch {
 				chain.end = getCheckpointHead(end.checkpoint, sender)
@@ -63,14 +69,16 @@ func matchDigests(first, second Digest) bool {
 }
 
 func (c *periodChain) isComplete() bool {
-	return c.reached.Height == c.end.Height && (c.end.Height == 0 || matchDigests(c.reached.Digest, c.end.Digest))
+	return c.end.LastSequence < c.firstSequence ||
+		c.reached.Height == c.end.Height && (c.end.Height == 0 || matchDigests(c.reached.Digest, c.end.Digest))
 }
 
 // addLink advances c if link is its next one. A batch counts only in a file whose range, sequences, has all its bulletins.
 func (c *periodChain) addLink(link *Link, sequences SequenceRange) {
 	batch := link.GetBatch()
-	if c.reached.Height < c.end.Height && link.Ready.Height == c.reached.Height+1 &&
-		(c.reached.Digest == Digest{} || link.Ready.Predecessor == c.reached.Digest) &&
+	isNext := link.Ready.Height == c.reached.Height+1 && (c.reached.Digest == Digest{} || link.Ready.Predecessor == c.reached.Digest)
+	isFirst := batch != nil && batch.FirstSequence == c.firstSequence && c.reached.LastSequence < c.firstSequence
+	if (isNext || isFirst) && link.Ready.Height <= c.end.Height &&
 		(batch == nil || sequences.Contains(batch.FirstSequence) && sequences.Contains(batch.GetLastSequence())) {
 		c.reached = link.GetHead().Position
 	}

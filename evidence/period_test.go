@@ -44,6 +44,8 @@ func TestPeriodFollowsChainsThroughFilesAndEpochs(t *testing.T) {
 	heads, now = epoch.GetStartHeads(), now.Add(time.Minute)
 	addFile("opening", epoch.SignOpening(0, 2, heads[0]))
 	addBatch("4")
+	addFile("restart", epoch.SignOpening(0, 3, heads[0]))
+	addFile("idle", epoch.SignOpening(1, 1, heads[1]))
 	period.Latest = addCheckpoint("end")
 	addBatch("5")
 
@@ -58,17 +60,23 @@ func TestPeriodFollowsChainsThroughFilesAndEpochs(t *testing.T) {
 		})
 		return ids, err
 	}
-	ids, err := verifyPaths("5", "4", "3", "3", "2", "2", "1", "end", "start", "opening")
-	if expected := []string{"2", "3", "4"}; err != nil || !slices.Equal(ids, expected) {
-		t.Errorf("VerifyPeriod visited %q with the error %v, expected %q", ids, err, expected)
+	// The second list lacks the opening entries before each sender's first bulletin of an epoch, as an export does.
+	for _, paths := range [][]string{
+		{"5", "4", "3", "3", "2", "2", "1", "end", "start", "opening", "restart", "idle"}, {"start", "2", "3", "4", "restart", "end"},
+	} {
+		ids, err := verifyPaths(paths...)
+		if expected := []string{"2", "3", "4"}; err != nil || !slices.Equal(ids, expected) {
+			t.Errorf("VerifyPeriod of %q visited %q with the error %v, expected %q", paths, ids, err, expected)
+		}
 	}
 	for expected, paths := range map[string][]string{
 		"sequences 3 to 3 of node-0":            {"start", "2", "opening", "4", "end"},
 		"sequences 1 to 1 of node-0":            {"2", "3", "opening", "4", "end"},
 		"no file has a checkpoint from":         {"start", "2", "3", "opening", "4"},
-		"no file continues the chain of node-0": {"start", "2", "3", "4", "end"},
-		"chain of node-0 in epoch 1 from":       {"start", "fork", "3", "opening", "4", "end"},
-		"garbage: ":                             {"start", "2", "3", "opening", "4", "end", "garbage"},
+		"no file continues the chain of node-0": {"start", "2", "3", "opening", "4", "end"},
+		"sequences 4 to 4 of node-0":            {"start", "2", "3", "opening", "restart", "end"},
+		"chain of node-0 in epoch 1 from":       {"start", "fork", "3", "opening", "4", "restart", "end"},
+		"garbage: ":                             {"start", "2", "3", "opening", "4", "restart", "end", "garbage"},
 	} {
 		_, err := verifyPaths(paths...)
 		checkErrorContains(t, err, expected)

@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"fmt"
 	"io"
+	"slices"
 
 	"github.com/hillcrest-clearing/quorate/evidence"
 	"github.com/hillcrest-clearing/quorate/internal/terminal"
@@ -52,6 +53,7 @@ func CompareProofs(output io.Writer, trusted *evidence.RosterFile, inputs [2]Nam
 		}
 		result.Proofs[index], r.summary.Epochs = proof, append(r.summary.Epochs, single.summary.Epochs...)
 	}
+	r.summary.Epochs = slices.Compact(r.summary.Epochs)
 	result.Order = compareIntervals(result.Proofs[0].Bulletin.Interval, result.Proofs[1].Bulletin.Interval)
 	r.summary.Comparison = result
 	return r.finishReport(result, nil)
