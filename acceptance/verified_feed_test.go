@@ -350,3 +350,30 @@ func TestVerifiedFeedFetchesALongHistoryInOrder(t *testing.T) {
 	}
 	openGoFeed(t, client.SubscribeOptions{Roster: parseRoster(t, c.rosterPath)}, c.nodes...).checkRecords(t, expected...)
 }
+
+func TestRefusalsOfOneNodeDoNotEndTheCatchUpOfAVerifiedFeed(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 4)
+	roster := parseRoster(t, c.rosterPath)
+	var expected []record
+	for range 13 {
+		expected = append(expected, c.nodes[0].publishBulletin(t, object{"body": strings.Repeat("x", 250<<10)}, http.StatusCreated))
+	}
+	refusing := startFaultyUpstream(t, c.nodes[1], func(_ *faultyUpstream, response http.ResponseWriter, request *http.Request) bool {
+		isEvidence := strings.HasPrefix(request.URL.Path, "/v1/evidence/")
+		if isEvidence {
+			response.WriteHeader(http.StatusForbidden)
+		}
+		return isEvidence
+	})
+	// The history takes at least three fetches, and a turn has time for two.
+	slow := startFaultyUpstream(t, c.nodes[2], func(_ *faultyUpstream, _ http.ResponseWriter, request *http.Request) bool {
+		if strings.HasSuffix(request.URL.Path, "/links") {
+			time.Sleep(roster.Roster.ComputeMaxLag() / 2)
+		}
+		return false
+	})
+	refusing.startFault()
+	slow.startFault()
+	openGoFeed(t, client.SubscribeOptions{Roster: roster}, refusing.node, slow.node).checkRecords(t, expected...)
+}

@@ -25,6 +25,12 @@ func (f *failover) selectNextNode() { f.index = (f.index + 1) % len(f.nodes) }
 
 func (f *failover) recordSuccess() { f.failureCount, f.refusalCount, f.delays = 0, 0, backoff{} }
 
+// endTurn selects the next node after one that has not refused.
+func (f *failover) endTurn() {
+	f.refusalCount = 0
+	f.selectNextNode()
+}
+
 // recordFailure selects the next node. It returns cause, with the URL of the failed node if there are several.
 func (f *failover) recordFailure(cause error) error {
 	defer f.selectNextNode()

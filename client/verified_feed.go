@@ -74,7 +74,7 @@ func (f *verifiedFeed) run(ctx context.Context, position Position, batches chan<
 		if f.proof = (livenessProof{}); ctx.Err() != nil {
 			return
 		} else if err == nil {
-			f.nodes.selectNextNode()
+			f.nodes.endTurn()
 			f.sendProgress(ctx, nil)
 			continue
 		}
