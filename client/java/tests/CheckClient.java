@@ -46,6 +46,7 @@ public final class CheckClient {
         testPublishKeepsContentAndIsIdempotent();
         testLostResponsesPublishOnce();
         testSubscriptionContinuesAfterTheState();
+        testSubscriptionGetsAnOmittedChecksum();
         testPermanentRefusalsEndASubscription();
         testOnlyATrustedCertificateIsAccepted();
         testInvalidArgumentsAreRefused();
@@ -98,6 +99,16 @@ public final class CheckClient {
                 checkEqual(readBulletin(subscription), expected);
                 position = Position.parseJson(subscription.getPosition().formatJson());
             }
+        }
+    }
+
+    private static void testSubscriptionGetsAnOmittedChecksum() throws IOException {
+        Bulletin bulletin = CLIENT.publishBulletin(new Content("x"));
+        Position position = new Position("", Map.of(bulletin.sender(), bulletin.sequence()), Map.of());
+        try (Subscription subscription = new Subscription(List.of(CLIENT), Query.ALL.withTopicPrefix("unused"), position)) {
+            subscription.readEvent();
+            long expected = Long.parseLong(bulletin.digest().substring(0, 12), 16);
+            checkEqual(subscription.getPosition().checksums(), Map.of(bulletin.sender(), expected));
         }
     }
 

@@ -2,6 +2,7 @@
 
 import json
 import logging
+import re
 from collections.abc import Mapping, Sequence
 from contextlib import ExitStack
 from http.client import HTTPResponse
@@ -96,9 +97,13 @@ class Subscription:
 
     def _open_stream(self, transport: Transport) -> HTTPResponse:
         parameters = [*self._parameters, ("after", _format_per_sender(self._after)), ("cluster", self._cluster)]
-        headers = {"Quorate-Checksums": _format_per_sender(self._checksums)} if self._checksums else {}
+        headers = {"Quorate-Checksums": _format_per_sender(self._checksums)}
         response = self._resources.enter_context(transport.open_response("/v1/stream", parameters, _STREAM_TIMEOUT, None, headers))
         self._cluster = self._cluster or response.headers.get("Quorate-Cluster", "")
+        # The response has the checksums that the position lacks, as one from a search does.
+        for sender, checksum in re.findall(r"([^,:]+):([0-9]+)", response.headers.get("Quorate-Checksums", "")):
+            if sender in self._after:
+                self._checksums[sender] = int(checksum)
         self._omits_sequences = "Quorate-Filtered" in response.headers or any(name != "sender" for name, _ in self._parameters)
         return response
 

@@ -55,6 +55,12 @@ class ClientTest(unittest.TestCase):
                 self.assertEqual(read_record(subscription), expected)
                 position = Position.parse_json(subscription.get_position().format_json())
 
+    def test_subscription_gets_an_omitted_checksum(self) -> None:
+        record = CLIENT.publish_bulletin("x")
+        with Subscription([CLIENT], Query(topics=["unused"]), Position(after={record.sender: record.sequence})) as subscription:
+            subscription.read_event()
+            self.assertEqual(subscription.get_position().checksums, {record.sender: int(record.digest[:12], 16)})
+
     def test_permanent_refusals_end_a_subscription(self) -> None:
         record = CLIENT.publish_bulletin("x")
         self.assertRaisesRegex(ProblemError, "unauthorized", read_record, Subscription([Client(URL, "wrong")] * 2))

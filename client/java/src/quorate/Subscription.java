@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 
 /**
@@ -25,6 +26,7 @@ public final class Subscription implements AutoCloseable {
     /** This many progress lines that are not live cause a failover. The first one can precede the confirmation of the position. */
     private static final int MAX_STALE_COUNT = 2;
     private static final int CHECKSUM_DIGIT_COUNT = 12;
+    private static final Pattern CHECKSUM_ITEM = Pattern.compile("([^,:]+):([0-9]{1,15})");
 
     private final List<Client> clients;
     private final Query query;
@@ -129,11 +131,12 @@ public final class Subscription implements AutoCloseable {
     private void openStream(Transport transport) throws IOException {
         Query parameters = query.withParameter("after", formatPerSender(after)).withParameter("cluster", cluster);
         request = transport.createRequest("/v1/stream" + parameters, STREAM_TIMEOUT);
-        if (!checksums.isEmpty()) {
-            request.setRequestProperty("Quorate-Checksums", formatPerSender(checksums));
-        }
+        request.setRequestProperty("Quorate-Checksums", formatPerSender(checksums));
         reader = new BufferedReader(new InputStreamReader(transport.openBody(request), StandardCharsets.UTF_8));
         cluster = cluster.isEmpty() ? Objects.requireNonNullElse(request.getHeaderField("Quorate-Cluster"), "") : cluster;
+        // The response has the checksums that the position lacks, as one from a search does.
+        CHECKSUM_ITEM.matcher(Objects.requireNonNullElse(request.getHeaderField("Quorate-Checksums"), "")).results()
+            .filter(item -> after.containsKey(item.group(1))).forEach(item -> checksums.put(item.group(1), Long.valueOf(item.group(2))));
         omitsSequences = query.omitsSequences() || request.getHeaderField("Quorate-Filtered") != null;
     }
 
