@@ -21,7 +21,9 @@ func TestCombinedFaultsKeepThePromises(t *testing.T) {
 				"--rate=20", "--duration=30s", "--json")
 			process.waitForExit(t, 0).checkCoverage(t)
 			answers := process.parseResult(t).Checked.Answers
-			for _, kind := range []string{"search", "search_in_time_order", "export", "outcome", "not_delivered", "follower", "time_file"} {
+			for _, kind := range []string{
+				"search", "search_in_time_order", "export", "outcome", "not_delivered", "follower", "time_file", "verified_feed",
+			} {
 				if answers[kind] == 0 {
 					t.Errorf("the checked answers are %v, expected some of the kind %q", answers, kind)
 				}

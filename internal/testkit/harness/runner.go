@@ -238,6 +238,7 @@ func (r *runner) runLoad(ctx context.Context, schedule []load.Request, events []
 	defer stopClients()
 	if r.follower != nil {
 		defer startTask(ctx, func(ctx context.Context) { r.follower.runFaults(ctx, r.plan.Seed) })()
+		defer startTask(ctx, r.newVerifier().RunProbes)()
 	}
 	startCPUTime, _, _ := process.ReadUsage(os.Getpid()) // without /proc, the report shows no usage
 	group.Go(func() error {
@@ -286,6 +287,7 @@ func (r *runner) finishRun(ctx context.Context) error {
 	})
 	if r.follower != nil {
 		r.follower.requireCompleteAnswers(ctx, r.plan.Timeout.Duration)
+		r.requireLiveFeed(ctx)
 	}
 	r.readHiddenProofs(ctx)
 	r.checkAdoptedRosters(ctx)

@@ -27,6 +27,43 @@ func addUnconfirmedRead(r *run, statusCode, millisecond int, sequence uint64) {
 	r.Reads = append(r.Reads, history.Read{Exchange: exchange, Sequence: sequence, IsUnconfirmed: true})
 }
 
+// addVerifiedListing is addListing for the verifier. A feed starts at the first record of member 0, and ends at lastSequence.
+func addVerifiedListing(r *run, kind history.ListingKind, lastSequence uint64, sequences ...uint64) *history.Listing {
+	listing := addListing(r, kind, sequences...)
+	listing.Member, listing.CompleteThrough = history.VerifierMember, nil
+	listing.After, listing.Position = make([]uint64, memberCount), []uint64{lastSequence, 0, 0, 0}
+	return listing
+}
+
+func TestVerifiedAnswers(t *testing.T) {
+	const feed, period = history.VerifiedFeed, history.Period
+	addAfterLoss := func(r *run, kind history.ListingKind, lastSequence uint64) *history.Listing {
+		restoreGroup(r, 1)
+		publishAfterRestore(r, 5, sequenceFloor)
+		listing := addVerifiedListing(r, kind, lastSequence, 1)
+		listing.Exchange = newExchange(history.VerifierMember, http.StatusOK, 12_000, 12_001)
+		return listing
+	}
+	runCases(t, []testCase{
+		{"feed", "", func(r *run) { addVerifiedListing(r, feed, 2, 1, 2).LiveAt = 5 * time.Second }},
+		{"feed lags within the maximal lag", "", func(r *run) { addVerifiedListing(r, feed, 1, 1).LiveAt = 2700 * time.Millisecond }},
+		{"live feed lags", checker.Completeness, func(r *run) { addVerifiedListing(r, feed, 1, 1).LiveAt = 2800 * time.Millisecond }},
+		{"feed skips a record", checker.Completeness, func(r *run) { addVerifiedListing(r, feed, 2, 1) }},
+		{"feed repeats a record", checker.Completeness, func(r *run) { addVerifiedListing(r, feed, 2, 1, 2).After[0] = 1 }},
+		{"position precedes a record", checker.Order, func(r *run) { addVerifiedListing(r, feed, 1, 1, 2) }},
+		{"feed forges a record", checker.Agreement, func(r *run) { addVerifiedListing(r, feed, 1, 1).Records[0].RecordHash++ }},
+		{"feed reports a false loss", checker.Completeness, func(r *run) { addVerifiedListing(r, feed, 2).AcceptsLoss = true }},
+		{"feed reports a loss", "", func(r *run) { addAfterLoss(r, feed, sequenceFloor-1).AcceptsLoss = true }},
+		{"feed hides a loss", checker.Recovery, func(r *run) { addAfterLoss(r, feed, sequenceFloor-1) }},
+		{"period", "", func(r *run) { addVerifiedListing(r, period, 0, 2).ProvenPeriod = new(newInterval(150, 300)) }},
+		{"period omits a record", checker.Completeness, func(r *run) {
+			addVerifiedListing(r, period, 0, 2).ProvenPeriod = new(newInterval(50, 300))
+		}},
+		{"period before a loss", "", func(r *run) { addAfterLoss(r, period, 0).ProvenPeriod = new(newInterval(50, 150)) }},
+		{"period with a loss", checker.Recovery, func(r *run) { addAfterLoss(r, period, 0).ProvenPeriod = new(newInterval(50, 300)) }},
+	})
+}
+
 func TestCompleteAnswers(t *testing.T) {
 	refuseCursor := func(r *run) {
 		listing := addListing(r, history.Replay)

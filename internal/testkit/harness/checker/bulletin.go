@@ -128,9 +128,10 @@ func (c *checker) checkOrigin(record deliveredRecord, name string, attempts []*h
 		}
 	}
 	wasCreated := slices.ContainsFunc(attempts, func(attempt *history.Publish) bool { return attempt.StatusCode == http.StatusCreated })
+	if firstSent != timeline.Forever && !wasCreated && c.mayRepeatLostAttempt(sender, record.decoded.ID, firstSent) {
+		firstSent = min(firstSent, c.findLastLoadStart(sender))
+	}
 	switch {
-	case firstSent != timeline.Forever && !wasCreated && c.hasLostAttempts(sender, firstSent):
-		// The recorded attempts may repeat the id of a lost one.
 	case firstSent != timeline.Forever:
 		sent := c.Setup.TrueTime.ComputeInterval(timeline.Span{Start: firstSent, End: record.firstSeen})
 		if latest := record.decoded.Interval.Latest; latest < sent.Earliest {
@@ -147,6 +148,22 @@ func (c *checker) checkOrigin(record deliveredRecord, name string, attempts []*h
 // hasLostAttempts reports whether a client of member died before instant, with attempts that it had not recorded.
 func (c *checker) hasLostAttempts(member int, instant time.Duration) bool {
 	return c.conditions.HasAny(member, timeline.Span{Start: -timeline.Forever, End: instant}, history.ClientLost)
+}
+
+// mayRepeatLostAttempt reports whether an attempt of member for id at instant can follow one that is not recorded.
+func (c *checker) mayRepeatLostAttempt(member int, id uint64, instant time.Duration) bool {
+	return id == history.FinalID && c.hasLostAttempts(member, instant)
+}
+
+// findLastLoadStart returns an instant before every attempt of member for history.FinalID.
+func (c *checker) findLastLoadStart(member int) time.Duration {
+	start := c.Setup.LoadStart
+	for index := range c.Publishes {
+		if publish := &c.Publishes[index]; publish.Member == member && publish.IsLoad {
+			start = max(start, publish.Span.Start)
+		}
+	}
+	return start
 }
 
 // checkAttempt compares one response with the record and with the other attempts for its id.
@@ -168,7 +185,7 @@ func (c *checker) checkAttempt(publish *history.Publish, attempts []*history.Pub
 	wasConfirmed := slices.ContainsFunc(attempts, func(other *history.Publish) bool {
 		return other.IsSuccess() && other.Span.End < publish.Span.Start
 	})
-	mayBeAccepted := c.hasLostAttempts(member, at) ||
+	mayBeAccepted := c.mayRepeatLostAttempt(member, publish.ID, at) ||
 		slices.ContainsFunc(attempts, func(other *history.Publish) bool { return other != publish && !other.IsRefusal() })
 	if publish.StatusCode == http.StatusCreated && wasConfirmed {
 		c.failf(Idempotency, member, at, "answered 201 for the known id %d, expected 200", publish.ID)

@@ -161,9 +161,12 @@ func (c *checker) failf(rule Rule, member int, at time.Duration, format string, 
 
 // FormatLocation names a member and an instant, in scenario time.
 func FormatLocation(setup history.Setup, member int, at time.Duration) string {
-	name := "the follower"
-	if member != history.FollowerMember {
-		name = localcluster.FormatMemberName(member)
+	name := localcluster.FormatMemberName(member)
+	switch member {
+	case history.FollowerMember:
+		name = "the follower"
+	case history.VerifierMember:
+		name = "the verifying client"
 	}
 	return fmt.Sprintf("%s at %.3fs", name, (at - setup.LoadStart).Seconds())
 }

@@ -151,6 +151,16 @@ func TestDurability(t *testing.T) {
 }
 
 func TestBulletins(t *testing.T) {
+	// The record's interval ends at 705 ms, and its only recorded attempt starts at 900 ms.
+	repeatLostAttempt := func(id uint64, statusCode, lastLoadMillisecond int) func(*run) {
+		return func(r *run) {
+			addRecord(r, id, 13)
+			addCondition(r, 0, history.ClientLost, 0, 1e6)
+			r.Publishes[2].Exchange, r.Publishes[2].IsLoad = newExchange(0, http.StatusServiceUnavailable, lastLoadMillisecond, 801), true
+			r.Publishes = append(r.Publishes,
+				history.Publish{Exchange: newExchange(0, statusCode, 900, 1000), ID: id, ContentHash: 13, Sequence: 3, RecordHash: 103})
+		}
+	}
 	runCases(t, []testCase{
 		{"refused bulletin delivered", checker.Refusal, func(r *run) { addRecord(r, 3, 13) }},
 		{"bulletin with unknown outcome delivered", "", func(r *run) {
@@ -172,8 +182,12 @@ func TestBulletins(t *testing.T) {
 		{"200 for a new id", checker.Idempotency, func(r *run) { r.Publishes[1].StatusCode = http.StatusOK }},
 		{"409 for the same content", checker.Idempotency, func(r *run) { r.Publishes[4].ContentHash = 11 }},
 		{"200 for other content", checker.Integrity, func(r *run) { r.Publishes[3].ContentHash = 99 }},
-		{"interval before the repetition of a lost attempt", "", func(r *run) {
-			r.Records[0].Interval, r.Publishes[0].StatusCode = newInterval(90, 99), http.StatusOK
+		{"interval before the repetition of a lost attempt", "", repeatLostAttempt(history.FinalID, http.StatusOK, 600)},
+		{"final interval before the end of the load", checker.BulletinInterval, repeatLostAttempt(history.FinalID, http.StatusOK, 800)},
+		{"interval before the 201 of the final id", checker.BulletinInterval, repeatLostAttempt(history.FinalID, http.StatusCreated, 600)},
+		{"interval before a killed client's other id", checker.BulletinInterval, repeatLostAttempt(77, http.StatusGatewayTimeout, 600)},
+		{"200 for a new id of a killed client", checker.Idempotency, func(r *run) {
+			r.Publishes[1].StatusCode = http.StatusOK
 			addCondition(r, 0, history.ClientLost, 0, 1e6)
 		}},
 		{"interval before the first attempt of a killed client", checker.BulletinInterval, func(r *run) {

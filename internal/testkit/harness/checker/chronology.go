@@ -27,7 +27,7 @@ func (c *checker) checkChronology(firstCopies [][]history.Deliveries) {
 		c.checkInversions(key.member, key.start, deliveries, replicationTimes)
 	}
 	for _, listing := range c.Listings {
-		if listing.Kind == history.Search || listing.Kind == history.Replay {
+		if listing.Kind == history.Search || listing.Kind == history.Replay || listing.Kind == history.VerifiedFeed {
 			c.checkInversions(listing.Member, listing.Span.Start, listing.Records, replicationTimes)
 		}
 	}

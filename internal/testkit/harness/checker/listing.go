@@ -41,13 +41,16 @@ func (c *checker) isListingExcused(listing *history.Listing) bool {
 func (c *checker) checkListing(listing *history.Listing) {
 	member, at := listing.Member, listing.Span.End
 	// Nobody signs a follower's export, so it states no time.
-	hasStatement := listing.Kind != history.Replay && (listing.Kind != history.Export || member != history.FollowerMember)
+	hasStatement := listing.Kind != history.Replay && member != history.VerifierMember &&
+		(listing.Kind != history.Export || member != history.FollowerMember)
 	if hasStatement && !listing.AllowsStale && listing.CompleteThrough == nil && c.getGeneration() == 0 {
 		c.failf(Completeness, member, at, "%s has no complete_through", listing.Path)
 	}
 	if listing.Kind == history.TimeOrder {
 		c.checkTimeOrder(listing)
 		return
+	} else if listing.Kind == history.VerifiedFeed {
+		c.checkPassedGaps(listing)
 	}
 	heads, isListed := make([]uint64, c.Setup.MemberCount), make(map[recordKey]bool, len(listing.Records))
 	for _, item := range listing.Records {
@@ -85,12 +88,41 @@ func (c *checker) isRecordDue(listing *history.Listing, record *deliveredRecord,
 	if !listing.SelectsRecord(record.decoded) {
 		return false
 	}
-	if listing.Kind == history.Replay {
+	switch listing.Kind {
+	case history.Replay:
 		return record.sequence < head
+	case history.VerifiedFeed:
+		return record.sequence <= listing.Position[record.decoded.Sender] || record.firstSeen < listing.LiveAt-computeMaxLag(c.Setup.MemberCount)
+	case history.Period:
+		return false
+	default:
+		return !listing.AllowsStale && record.firstSeen < listing.Span.Start ||
+			listing.CompleteThrough != nil && seenBy < *listing.CompleteThrough &&
+				!c.conditions.HasAny(listing.Member, listing.Span, history.CounterFaulty)
 	}
-	return !listing.AllowsStale && record.firstSeen < listing.Span.Start ||
-		listing.CompleteThrough != nil && seenBy < *listing.CompleteThrough &&
-			!c.conditions.HasAny(listing.Member, listing.Span, history.CounterFaulty)
+}
+
+// checkPassedGaps requires that a verified feed passes a gap only by reporting the loss, unless its time filter excludes the gap.
+// It also requires that the position covers the listed records, since the next listing would otherwise be allowed to repeat them.
+func (c *checker) checkPassedGaps(listing *history.Listing) {
+	for _, item := range listing.Records {
+		if item.Sequence > listing.Position[item.Sender] {
+			c.failf(Order, listing.Member, listing.Span.End, "%s ends at a position before its %s",
+				listing.Path, formatRecordName(int(item.Sender), item.Sequence))
+		}
+	}
+	if listing.AcceptsLoss || listing.TimeRange != nil {
+		return
+	}
+	for sender, last := range listing.Position {
+		for sequence := listing.After[sender] + 1; sequence <= min(last, c.getHead(sender)); sequence++ {
+			if c.isInGap(sender, sequence) {
+				c.failf(Recovery, listing.Member, listing.Span.End, "%s passes the gap at %s, and reports no loss",
+					listing.Path, formatRecordName(sender, sequence))
+				break
+			}
+		}
+	}
 }
 
 // checkAbsences requires that a 404 is for a record that no client held before the request, and not for a sequence in a gap.

@@ -61,6 +61,7 @@ func (c *checker) checkDeclaredLoss() {
 		for _, record := range slices.Concat(earlier.delivered...) {
 			if decoded := record.decoded; decoded != nil && c.isInGap(decoded.Sender, decoded.Sequence) {
 				lostRecords[bulletinKey{decoded.Sender, decoded.ID}] = decoded
+				c.checkPeriodsOfLostRecord(&record)
 			}
 		}
 	}
@@ -82,6 +83,16 @@ func (c *checker) checkDeclaredLoss() {
 					listing.Path, formatRecordName(record.Sender, record.Sequence))
 				break
 			}
+		}
+	}
+}
+
+// checkPeriodsOfLostRecord requires that no period in which record was delivered verifies as complete.
+func (c *checker) checkPeriodsOfLostRecord(record *deliveredRecord) {
+	for index := range c.Listings {
+		if listing := &c.Listings[index]; listing.Kind == history.Period && c.isRecordDue(listing, record, 0) {
+			c.failf(Recovery, listing.Member, listing.Span.End, "%s verifies, but has the lost %s",
+				listing.Path, formatRecordName(record.decoded.Sender, record.sequence))
 		}
 	}
 }

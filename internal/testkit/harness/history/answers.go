@@ -9,6 +9,10 @@ import (
 	"github.com/hillcrest-clearing/quorate/evidence"
 )
 
+// FinalID is the id of each member's last bulletin, which follows its load. Load ids are below it.
+// It is the only id that a resumed harness process can repeat without a record of the earlier attempt.
+const FinalID = 1 << 40
+
 // ListingKind is the endpoint that gave a Listing.
 type ListingKind string
 
@@ -20,6 +24,10 @@ const (
 	TimeOrder ListingKind = "search_in_time_order"
 	// Replay is the start of a stream from an earlier position.
 	Replay ListingKind = "stream"
+	// VerifiedFeed is the events of a verified subscription between After and Position.
+	VerifiedFeed ListingKind = "verified_feed"
+	// Period is the bulletins of several files that together prove ProvenPeriod.
+	Period ListingKind = "period"
 )
 
 // AllSenders is the Filter.Sender that selects every sender.
@@ -64,7 +72,12 @@ type Listing struct {
 	// ProvenPeriod is the period whose deliveries an export has in full according to its checkpoints, or nil.
 	ProvenPeriod *evidence.Interval
 
-	// The other fields are those of the kind TimeOrder.
+	// LiveAt is 0, or precedes the live progress event that ends a VerifiedFeed.
+	LiveAt time.Duration
+	// AcceptsLoss is true for a VerifiedFeed that consists of the acceptance of a reported loss.
+	AcceptsLoss bool
+
+	// The other fields are those of the kind TimeOrder. A VerifiedFeed has Position too.
 	Order           client.Order
 	IsLatestPerKey  bool
 	AsOf            *evidence.Time

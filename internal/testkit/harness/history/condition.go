@@ -78,6 +78,9 @@ func (s Spans) Overlaps(other timeline.Span) bool { return slices.ContainsFunc(s
 // FollowerMember is the Member of the observations at a follower. It has no condition, so no fault excuses its answers.
 const FollowerMember = -2
 
+// VerifierMember is likewise the Member of what a client has verified with the roster.
+const VerifierMember = -3
+
 // Conditions holds, by member and condition, when the condition was active.
 type Conditions [][ConditionCount]Spans
 
@@ -101,9 +104,9 @@ func (c Conditions) HasAny(member int, span timeline.Span, conditions ...Conditi
 	return slices.ContainsFunc(conditions, func(condition Condition) bool { return c.GetSpans(member, condition).Overlaps(span) })
 }
 
-// GetSpans returns when member, which may be FollowerMember, had condition.
+// GetSpans returns when member, which may be FollowerMember or VerifierMember, had condition.
 func (c Conditions) GetSpans(member int, condition Condition) Spans {
-	if member == FollowerMember {
+	if member == FollowerMember || member == VerifierMember {
 		return nil
 	}
 	return c[member][condition]

@@ -24,8 +24,6 @@ import (
 )
 
 const (
-	// finalID is the id of each member's last bulletin. Load ids are below it.
-	finalID = 1 << 40
 	// probeIDBase plus an instant is the id of a probe, so a restarted harness process reuses none.
 	probeIDBase       = 1 << 60
 	probeBodySize     = 64
@@ -203,12 +201,12 @@ func (o *Observer) FinishPublishing(ctx context.Context) bool {
 			return ctx.Err()
 		})
 	}
-	return retries.Wait() == nil && publishUntilDecided(bulletin{id: finalID, bodySize: probeBodySize})
+	return retries.Wait() == nil && publishUntilDecided(bulletin{id: history.FinalID, bodySize: probeBodySize})
 }
 
 // WaitForFinalBulletin returns the sequence of the final bulletin of sender, once a query at this node finds it.
 func (o *Observer) WaitForFinalBulletin(ctx context.Context, sender int) (sequence uint64, found bool) {
-	query := url.Values{"sender": {o.Roster.Members[sender].Name}, "id": {formatID(finalID)}}
+	query := url.Values{"sender": {o.Roster.Members[sender].Name}, "id": {formatID(history.FinalID)}}
 	found = wait.ForCondition(ctx, retryInterval, func() bool {
 		o.exchangeRequest(ctx, "/v1/bulletins?"+query.Encode(), nil, func(body []byte) error {
 			var list recordList
