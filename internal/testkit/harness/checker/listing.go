@@ -49,7 +49,8 @@ func (c *checker) checkListing(listing *history.Listing) {
 	if listing.Kind == history.TimeOrder {
 		c.checkTimeOrder(listing)
 		return
-	} else if listing.Kind == history.VerifiedFeed {
+	}
+	if listing.Kind == history.VerifiedFeed {
 		c.checkPassedGaps(listing)
 	}
 	heads, isListed := make([]uint64, c.Setup.MemberCount), make(map[recordKey]bool, len(listing.Records))
@@ -92,7 +93,8 @@ func (c *checker) isRecordDue(listing *history.Listing, record *deliveredRecord,
 	case history.Replay:
 		return record.sequence < head
 	case history.VerifiedFeed:
-		return record.sequence <= listing.Position[record.decoded.Sender] || record.firstSeen < listing.LiveAt-computeMaxLag(c.Setup.MemberCount)
+		return record.sequence <= listing.Position[record.decoded.Sender] ||
+			record.firstSeen < listing.LiveAt-computeMaxLag(c.Setup.MemberCount)
 	case history.Period:
 		return false
 	default:

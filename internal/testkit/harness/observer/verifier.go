@@ -49,7 +49,8 @@ func (v *Verifier) RunProbes(ctx context.Context) {
 	var probes sync.WaitGroup
 	defer probes.Wait()
 	for index, drawsFilter := range []bool{false, true} {
-		random, consumer := rand.New(rand.NewPCG(v.Seed, 2<<32|uint64(index))), feedConsumer{filter: history.Filter{Sender: history.AllSenders}}
+		random := rand.New(rand.NewPCG(v.Seed, 2<<32|uint64(index)))
+		consumer := feedConsumer{filter: history.Filter{Sender: history.AllSenders}}
 		probes.Go(func() {
 			for wait.ForDuration(ctx, reconnectInterval) {
 				if drawsFilter && random.IntN(2) == 0 {
@@ -61,7 +62,8 @@ func (v *Verifier) RunProbes(ctx context.Context) {
 			}
 		})
 	}
-	for random := rand.New(rand.NewPCG(v.Seed, 3<<32)); wait.ForDuration(ctx, time.Duration(random.Int64N(int64(maxPeriodProbeInterval)))); {
+	random := rand.New(rand.NewPCG(v.Seed, 3<<32))
+	for wait.ForDuration(ctx, time.Duration(random.Int64N(int64(maxPeriodProbeInterval)))) {
 		v.probePeriod(ctx, random)
 	}
 }
