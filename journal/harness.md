@@ -166,3 +166,59 @@ A model that wrote neither change checked whether two earlier fixes had weakened
 | --- | --- |
 | `621602b`: reads block after a power cut | As strict. The same bytes are reverted, and the restart is judged as before. It only removes reads that no real process could make. Read-only handles still do not block, but the store uses them only for files that it finds at a recovery. It had no test, and now has `TestReadBlocksAfterPowerLoss`. |
 | `9910a8d`: the recovery from a failed sync is judged after 1 s | As strict for a node that notices the failure: it needs 3 s to rejoin, and catch-up is still timed from the injection. A node that ignored the failure would count as impaired for 1.2 s instead of 0.2 s. That excuses its refusals and latency, but no check of agreement, durability or order. Two limits remain: a sync that comes over 1.2 s late fails the run wrongly, and nothing asserts that the failure occurred. |
+
+## The checks and the report in detail
+
+As built at `1d1204fd8`.
+
+### Checks
+
+| Rule | Fails if |
+| --- | --- |
+| `agreement` | Two copies of a record differ: in any stream, publish response, read or proof, before or after a restart. |
+| `durability` | A node does not serve a record that it had streamed or acknowledged. It is asked as soon as its API opens after a restart, before it can fetch anything. Or it refuses its cursor although its disk was not replaced. A replaced disk, or a start on a full one after a power loss, excuses only a 503: until the node has recovered, and for older records until it has fetched its history. |
+| `integrity` | An honest sender's record has an id or content that no client sent. |
+| `order` | A stream has a repeat or a reordering for one sender, or a gap without a restore of the group. |
+| `totality` | An honest node never streams a record that any honest node confirmed, even one that was wiped, removed or turned Byzantine since. |
+| `release` | A proof has a release time in the future, or more than 10 s before the first honest delivery, outside an outage. |
+| `bulletin_interval` | An interval ends before the bulletin was sent, starts after a client held it, or exceeds `max_stamp_width`. |
+| `time_interval` | A time answer misses true time during its request, or its round is older than `max_round_age` (with `fresh=true`, than the request). With `extended_probes`, a read of `time_file` in a node's process misses true time. |
+| `round_rule` | A round's interval is not the one that a brute-force count over its readings gives. |
+| `round_overlap` | Two intervals for one round id are disjoint. |
+| `isolation` | A node that cannot reach a quorum confirms a new bulletin, serves time after `max_round_age`, or calls its stream live after twice that. |
+| `refusal` | A bulletin is delivered although every attempt got 4xx or 503. |
+| `idempotency` | An id is delivered twice, or 200, 201 and 409 do not match the earlier attempts. |
+| `completeness` | A 404, a search or an export omits a record that a client held before the request, by its `complete_through`, or in its proven period. Or a stream from an earlier position skips one, or a live verified subscription lacks one for the maximal lag. Or the order, the latest of each key, the overlapping keys or the position of a search differ from brute force. |
+| `outcome`, `deadline` | An earlier request delivers an id that was reported as dropped; an interval ends after its `not_after`. |
+| `chronology` | A stream or a search has a record before one that `n-q+1` members had streamed when it was published, except within the maximal lag of a live node. |
+| `lag` | A live node lacks a record that `n-q+1` peers had streamed [the maximal lag](../docs/guarantees.md#the-lag-of-a-live-node) before. |
+| `recovery` | A restored group lacks a record of an included backup, issues a sequence that is not above all earlier ones, or denies a lost record. |
+| `resumption` | A `wait_for_recovery` exceeds `timeout`. |
+| `retirement` | A process whose key the adopted roster lacks gets a new bulletin delivered, or a member of that epoch is connected to it. |
+| `verdict` | Status names an honest member as an equivocator, or a correct source as bad. Or a problem in status, or a warning in a log, blames an honest member for an invalid message. |
+| `contract` | A response is malformed or 500, a digest or proof does not verify, a node exits by itself, or it does not recover. |
+| `coverage` | The history is too incomplete for the other rules, no member with some Byzantine behavior ever acted, the first relay escaped its fault, or a `fill_disk` or `fail_sync` made no operation fail at one of its targets. |
+| `availability` | A member that is not impaired fails a request of the load or a time request, outside an outage. |
+| `expectation` | A limit under `[expect]` is missed. |
+
+An **outage** lasts while more than `f` members are impaired or have a faulty source, and `resume_within` longer.
+
+Copies are compared by a 32-bit hash of their bytes, and one copy of each record is decoded in full.
+A client sees a request only from outside, so an interval that misses true time by less than the request's duration can pass.
+
+[Seeded defects](../docs/faults.md#the-checker-can-fail) prove that these rules can fail.
+
+### Report
+
+| Row | Meaning |
+| --- | --- |
+| Latency | From the scheduled send until the slowest member that is not impaired has streamed the record. A refusal or a loss is infinite. Bulletins of impaired senders and in outages are counted as not measured. |
+| Others in a burst | The latency of the other senders' bulletins that are scheduled between a `burst` and its last delivery. |
+| Worst sender | The sender with the highest p99. |
+| Longest stall | The longest time in which a bulletin was pending and none reached its slowest member. |
+| Relay changes | The `relay changed` lines in the log of the median honest node, during the load. |
+| Backlog trend | The least-squares slope of the pending bulletins at the end of each second. |
+| Catch-up | From a member's repair until it is no longer impaired, in steps of 200 ms. |
+| CPU, RSS, messages, bytes, disk | Of the honest nodes, from `/proc` and `/metrics`. Disk includes preallocated files. |
+| Behavior | The messages that the members with a Byzantine behavior withheld or injected. A delayed or altered one counts twice. For a fault of a relay or a forwarder, only the message types that it targets count. |
+| Harness, Scheduling lag | The harness's own CPU use, and how late it started requests. Latency includes this lag, which also grows once 8,192 requests are pending. With `CAP_SYS_NICE` the harness runs at nice -10, and the nodes do not. |
