@@ -88,3 +88,17 @@ An older index would answer that nothing matches, so the data directory format b
 | All but the read buffer of 256 KiB, in place of 64 | 5.6, 5.6, 5.7 |
 
 Decoding and printing still alternate. Overlapping them, or printing the node's lines unchanged, was not tried.
+
+## Sizes for seven years
+
+The earlier sizes at 61 members came from a host at a load average above 100, and were expected to be too high, since three phases store two
+certificates. They were too low: an overloaded host makes few blocks, and a certificate is stored once a block. These are single runs of the
+two-phase protocol, for 15 to 20 s with `archive_period = "5s"`, at a load average of about 55. Three nodes of each run agreed within 1%.
+
+| Bulletins a second | Bulletins | Local archive, bytes | Rows | Index | Bytes beyond the content in `archive_dir`, and before |
+| --- | --- | --- | --- | --- | --- |
+| 100 | 1,994 | 6,665,611 | 130,572 | 36,760 | 3,200, 1,210 |
+| 1,157 | 23,166 | 24,069,372 | 1,082,954 | 347,366 | 610, not measured |
+| 3,000 | 45,027 | 38,087,876 | 1,513,234 | 580,922 | 363, 215 |
+
+An idle host makes still more blocks, so these too are lower bounds. The rows and the index grow with the history, to 16 TB at 100 million a day.
