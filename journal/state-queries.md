@@ -1,7 +1,7 @@
 # State queries
 
 "What is halted now?" meant downloading every halt: 182 MB and 12 to 26 s for 330,000 records. The targets at 10 million bulletins were one key in 5 ms,
-and the latest of 10,000 keys in 100 ms. The first is met, and the second is missed by a factor of 2.5.
+and the latest of 10,000 keys in 100 ms. The first is met, and the second is missed by a factor of 1.7.
 
 ## The index
 
@@ -37,9 +37,9 @@ from which a stream continues. A cursor would have served only one node.
 With `as_of` there is no position. A stream from the snapshot misses the bulletins between `as_of` and now, and one from `as_of` misses a late delivery with an earlier time.
 A faulty sender's times need not ascend, so no sequence separates the two.
 
-## Why 10,000 keys take 250 ms
+## Why 10,000 keys take 170 ms
 
-The benchmark scatters the keys' last bulletins over the whole history, so no two share a read. A profile of one search, with its ten pages:
+The benchmark scatters the keys' last bulletins over the whole history, so no two share a read. A profile of one search of the first version, with its ten pages:
 
 | Part | ms |
 | --- | --- |
@@ -48,6 +48,18 @@ The benchmark scatters the keys' last bulletins over the whole history, so no tw
 | Listing and sorting the series and the results | about 20 |
 | Reading the rows and links again for the pages, and the digests | about 65 |
 
-System calls are a third of that. The last row alone, with the JSON, is close to the target, so the target needs a plan that reads no link. Two steps were estimated from the profile and not built:
-each run could keep a series' first two entries beside the list of keys (60 ms less), and the plan could retain small links for its pages (45 ms less, for megabytes that an abandoned search keeps).
-Neither reaches 100 ms. Sealed segments could store the last records of each key together, which makes the reads sequential.
+System calls were a third of that: five reads for each key. Each change was timed without HTTP, in four alternating runs on a virtual AMD EPYC at a load average of 30.
+
+| Change | ms | |
+| --- | --- | --- |
+| None | 180 to 219 | |
+| The plan keeps the encoding of each key's last bulletin, up to 4 MiB, so the pages read nothing | 148 to 179 | Kept. The peak RSS rose by 8 MiB. |
+| A seek reuses its cursor and its page's buffer | 135 to 158 | Kept. With the first, a search allocates 29 MB in place of 60. |
+| Skip the keys of a link whose series are already read | 147 to 173, against 146 to 183 | Within the noise, and dropped. |
+| Compare entries inline in a seek | 138 to 170, in the same runs | The same. |
+
+Through HTTP, three alternating runs gave medians of 169, 243 and 235 ms before, and 167, 168 and 174 ms after. As of a time they were 229 to 264, and 195 to 213.
+The profile is now flat. Three reads for each key remain (a leaf, a row and a link), which take about 45 ms in the kernel alone. All reads of a node share one processor by design, so they cannot run in parallel.
+
+Not built: each run could keep a series' first two entries beside the list of keys. That saves about 35 ms, so it too misses the target, and changes the index's format.
+The target needs sealed segments that store the last records of each key together. That would also help a cold page cache, where the first version took 2.1 s.

@@ -12,7 +12,7 @@ import (
 )
 
 const (
-	// maxKeyCount is the number of keys that one computation resolves. Each takes about 100 bytes.
+	// maxKeyCount is the number of keys that one computation resolves. Each takes about 100 bytes, and their encodings about 4 MiB in all.
 	maxKeyCount = 64 << 10
 	// maxRemainderCount searches can page through their keys at the same time without computing them again.
 	maxRemainderCount = 4

@@ -272,7 +272,8 @@ func TestRemainderServesAPageAfterThoseOfOtherNodes(t *testing.T) {
 		after, expectedCount int
 	}{{"other", 5, 0}, {"search", 0, 0}, {"search", 9, 0}, {"search", 6, 3}, {"search", 1, 8}, {"search", 6, 0}} {
 		found, isFound := cache.takeRemainder(test.identity, &matches[test.after].TimeKey)
-		if isFound != (test.expectedCount > 0) || !slices.Equal(found.matches, matches[len(matches)-test.expectedCount:]) {
+		hasSameKey := func(first, second store.Match) bool { return first.TimeKey == second.TimeKey }
+		if isFound != (test.expectedCount > 0) || !slices.EqualFunc(found.matches, matches[len(matches)-test.expectedCount:], hasSameKey) {
 			t.Errorf("%+v: takeRemainder returns %v and %t", test, found.matches, isFound)
 		}
 	}

@@ -59,6 +59,11 @@ type keyTable struct {
 	keys        map[keyDigest]*Match
 	first, last index.Term
 	maxCount    int
+	// searched is the key whose series is being read. Its matches get an encoding while encodedSize is below maxPageSize.
+	// The other keys of that link share its read for a page, or are mostly replaced later.
+	searched    keyDigest
+	encodedSize int
+	buffer      []byte
 }
 
 func (t *keyTable) moveToNextRange() {
@@ -77,10 +82,10 @@ func (t *keyTable) addMatch(match *Match, bulletin *evidence.Bulletin) {
 	}
 	switch state := t.keys[digest]; {
 	case state == nil:
-		t.keys[digest] = new(*match)
+		t.keys[digest] = new(t.encodeMatch(match, bulletin, digest))
 	case compareTimeKeys(&match.TimeKey, &state.TimeKey) > 0:
 		overlaps := state.Latest >= match.earliest
-		*state = *match
+		*state = t.encodeMatch(match, bulletin, digest)
 		state.OverlapsPrevious = overlaps
 	case match.TimeKey != state.TimeKey && match.Latest >= state.earliest:
 		state.OverlapsPrevious = true
@@ -89,6 +94,16 @@ func (t *keyTable) addMatch(match *Match, bulletin *evidence.Bulletin) {
 		t.last = t.first + (t.last-t.first)/2
 		maps.DeleteFunc(t.keys, func(digest keyDigest, _ *Match) bool { return digest.high > t.last })
 	}
+}
+
+// encodeMatch returns a copy of match, with the encoding of bulletin if the table keeps that.
+func (t *keyTable) encodeMatch(match *Match, bulletin *evidence.Bulletin, digest keyDigest) Match {
+	encoded := *match
+	if digest == t.searched && t.encodedSize < maxPageSize {
+		t.buffer = evidence.AppendBulletin(t.buffer[:0], bulletin)
+		encoded.encoding, t.encodedSize = slices.Clone(t.buffer), t.encodedSize+len(t.buffer)
+	}
+	return encoded
 }
 
 // isNeeded reports whether a match of a key that ends at latest could change the table.
@@ -271,7 +286,7 @@ func (s *seriesScan) readSeries(a *archive, current *series, deadline stepDeadli
 		return true, nil
 	}
 	term, entryCount := current.digest.getSeriesTerm(current.topicBits), 0
-	isDone = true
+	isDone, s.table.searched = true, current.digest
 	indexError := current.part.ScanTerms(term, ^encodeTime(current.latest), term, func(_ index.Term, key, value uint64) bool {
 		ordinal, sender := value>>seriesSenderBits, int(value&(1<<seriesSenderBits-1))
 		switch latest := decodeTime(^key); {

@@ -50,6 +50,8 @@ type Match struct {
 	member           int
 	// ordinal is only a hint, since a recovery can change it.
 	ordinal uint64
+	// encoding, unless nil, is the result of evidence.AppendBulletin. It saves the second read of the link.
+	encoding []byte
 }
 
 func compareTimeKeys(first, second *TimeKey) int {
@@ -261,7 +263,11 @@ func ReadMatches(ctx context.Context, matches []Match) ([]evidence.Record, error
 		if err := acquireSlice(ctx); err != nil {
 			return nil, err
 		}
-		if _, err := readArchive(matches[len(page.records)].store, page.addLinkRecords); err != nil {
+		next, addRecords := &matches[len(page.records)], page.addLinkRecords
+		if next.encoding != nil {
+			addRecords = page.addEncodedRecord
+		}
+		if _, err := readArchive(next.store, addRecords); err != nil {
 			return nil, err
 		}
 	}
@@ -276,6 +282,19 @@ type matchPage struct {
 }
 
 func (p *matchPage) isFull() bool { return len(p.records) == len(p.matches) || p.size >= maxPageSize }
+
+// addEncodedRecord is addLinkRecords for a next match that has its encoding.
+func (p *matchPage) addEncodedRecord(a *archive) (count int, err error) {
+	match := &p.matches[len(p.records)]
+	// The bulletin's interval, as a stamp, gives the same interval.
+	link := linkRecord{sender: match.member, firstSequence: match.Sequence}
+	link.stamp.Earliest, link.stamp.Latest = match.earliest, match.Latest
+	p.size += len(match.encoding)
+	return 1, evidence.ScanPackedPayload(match.encoding, func(index int, bulletin evidence.Bulletin) bool {
+		p.records = append(p.records, a.buildRecord(&link, index, &bulletin))
+		return true
+	})
+}
 
 // addLinkRecords adds the next match and those that follow it in the same link, and returns their number.
 func (p *matchPage) addLinkRecords(a *archive) (count int, err error) {

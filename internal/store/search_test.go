@@ -200,3 +200,21 @@ func TestLatestPerKeyResumesWithinASeries(t *testing.T) {
 		t.Errorf("%d records differ from the expected %d", len(actual), len(expected))
 	}
 }
+
+func TestKeyTableBoundsItsEncodings(t *testing.T) {
+	t.Parallel()
+	const keyCount, bodySize = 40, evidence.MaxBodySize
+	table := keyTable{keys: map[keyDigest]*Match{}, maxCount: keyCount, last: index.MaxSuffix}
+	for key := range keyCount {
+		content := evidence.Content{Headers: map[string]string{evidence.KeyHeader: fmt.Sprint(key)}, Body: make([]byte, bodySize)}
+		table.searched = computeKeyDigest(content.GetKey())
+		table.addMatch(&Match{}, &evidence.Bulletin{Content: content})
+	}
+	size := 0
+	for _, match := range table.keys {
+		size += len(match.encoding)
+	}
+	if len(table.keys) != keyCount || size < maxPageSize || size > maxPageSize+2*bodySize {
+		t.Errorf("table has %d keys and %d bytes of encodings, expected %d and about %d", len(table.keys), size, keyCount, maxPageSize)
+	}
+}

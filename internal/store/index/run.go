@@ -90,6 +90,7 @@ func (r *Run) ScanEntries(searched Term, firstKey, lastKey uint64, visit func(ke
 		return true, nil
 	}
 	cursor := r.newCursor(indexEntry{term: searched, key: firstKey})
+	defer cursor.releaseCursor()
 	for cursor.advanceEntry() && cursor.entry.term == searched && cursor.entry.key <= lastKey {
 		if !visit(cursor.entry.key, cursor.entry.value) {
 			return false, nil
@@ -124,31 +125,31 @@ var (
 	lastCacheKey atomic.Uint64
 )
 
-func (r *Run) readPage(offset int64) (*page, error) {
+// readPage returns a leaf whose data aliases buffer, or an inner page.
+func (r *Run) readPage(offset int64, buffer *[]byte) (page, error) {
 	slot := &pageCache[uint32(r.seed.DeriveSeed(uint64(offset)))%uint32(len(pageCache))]
 	if cached := slot.Load(); cached != nil && cached.cacheKey == r.cacheKey && cached.offset == offset {
-		return cached, nil
+		return *cached, nil
 	}
 	if r.file == nil {
-		return nil, errors.New("file could not be opened")
+		return page{}, errors.New("file could not be opened")
 	}
-	body, err := r.seed.ReadFrame(r.file, offset, framing.ReadSize)
+	body, err := r.seed.ReadFrameInto(buffer, r.file, offset, framing.ReadSize)
 	if err != nil {
-		return nil, err
+		return page{}, err
+	}
+	if body[0] == 0 {
+		return page{data: body[1:]}, nil
 	}
 	loaded := &page{cacheKey: r.cacheKey, offset: offset, level: body[0]}
-	if loaded.level == 0 {
-		loaded.data = body[1:]
-		return loaded, nil
-	}
 	for decoder := (entryDecoder{data: body[1:]}); len(decoder.data) > 0; {
 		if !decoder.decodeEntry() {
-			return nil, errMalformedEntry
+			return page{}, errMalformedEntry
 		}
 		loaded.children = append(loaded.children, decoder.entry)
 	}
 	slot.Store(loaded)
-	return loaded, nil
+	return *loaded, nil
 }
 
 var errMalformedEntry = errors.New("page has a malformed entry")

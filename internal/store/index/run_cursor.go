@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"path/filepath"
 	"sort"
+	"sync"
 )
 
 // ErrUnreadable reports a run that is damaged or missing.
@@ -20,20 +21,29 @@ type runCursor struct {
 	entryDecoder
 	// err is valid after advance returns false.
 	err error
+	// buffer has the last page that was read.
+	buffer []byte
 }
 
+// cursorPool saves a seek the allocation of a page.
+var cursorPool = sync.Pool{New: func() any { return new(runCursor) }}
+
 func (r *Run) newCursor(first indexEntry) *runCursor {
-	cursor := &runCursor{run: r, first: first, parents: make([]page, 0, 3)}
+	cursor := cursorPool.Get().(*runCursor)
+	*cursor = runCursor{run: r, first: first, parents: cursor.parents[:0], buffer: cursor.buffer}
 	cursor.descendToPage(r.RootOffset)
 	return cursor
 }
+
+// releaseCursor is optional, and is the last use of c.
+func (c *runCursor) releaseCursor() { cursorPool.Put(c) }
 
 func (c *runCursor) recordError(err error) {
 	c.parents, c.data, c.err = nil, nil, fmt.Errorf("%w: %s: %w", ErrUnreadable, filepath.Base(c.run.path), err)
 }
 
 func (c *runCursor) descendToPage(offset int64) {
-	child, err := c.run.readPage(offset)
+	child, err := c.run.readPage(offset, &c.buffer)
 	switch {
 	case err != nil:
 		c.recordError(err)

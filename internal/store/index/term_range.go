@@ -14,6 +14,7 @@ type Scanner interface {
 // ScanTerms is that of a Scanner. An error means that r is damaged.
 func (r *Run) ScanTerms(firstTerm Term, firstKey uint64, lastTerm Term, visit func(term Term, key, value uint64) bool) error {
 	cursor := r.newCursor(indexEntry{term: firstTerm, key: firstKey})
+	defer cursor.releaseCursor()
 	for cursor.advanceEntry() && cursor.entry.term <= lastTerm {
 		if !visit(cursor.entry.term, cursor.entry.key, cursor.entry.value) {
 			break
