@@ -240,11 +240,12 @@ func (f *periodFile) hasNextLink() bool {
 }
 
 func (v *periodVerifier) followFile(file *periodFile) error {
-	nextHeights := map[*periodChain]SequenceRange{}
+	nextHeights, lastEpoch := map[*periodChain]SequenceRange{}, file.parts[len(file.parts)-1].Roster.Epoch
 	visit := exportVisitor{visitLink: func(roster *Roster, manifest *ExportManifest, link *Link) {
 		if chains := v.chains[roster.digest]; chains != nil {
 			chain := chains[link.Ready.Sender]
-			if chain.addLink(link, manifest.Ranges[link.Ready.Sender]); link.Ready.Height > chain.reached.Height+1 {
+			chain.addLink(link, manifest.Ranges[link.Ready.Sender], roster.Epoch < lastEpoch)
+			if link.Ready.Height > chain.reached.Height+1 {
 				heights := nextHeights[chain]
 				heights.Include(link.Ready.Height)
 				nextHeights[chain] = heights

@@ -16,6 +16,11 @@ type periodChain struct {
 	// firstSequence is that of the sender's first bulletin in the epoch if the period starts before it, and otherwise 0.
 	// The chain can start at that bulletin, since only opening entries precede it. An export may omit those.
 	firstSequence uint64
+	// endsAtClosing is false if end is of a checkpoint.
+	endsAtClosing bool
+	// lastBatch is the digest of the last reached link with a batch, or else of the start. closingBatch is zero, or that of the epoch's
+	// last batch in an export that continues in a later epoch. Such a file need not have the opening entries from there to the closing.
+	lastBatch, closingBatch Digest
 	// visitedSequence is that of the last bulletin that the caller has received.
 	visitedSequence uint64
 	// held has the sender's sequences in the valid files of the epoch.
@@ -54,10 +59,10 @@ func newPeriodChains(start, end *periodBound) (periodChains, []*Roster) {
 			if roster.Epoch == end.part.Roster.Epoch {
 				chain.end = getCheckpointHead(end.checkpoint, sender)
 			} else {
-				chain.end = epochs.FindClosing(roster.Epoch).Heads[sender]
+				chain.end, chain.endsAtClosing = epochs.FindClosing(roster.Epoch).Heads[sender], true
 			}
 			chain.sequences = SenderRange{member.Name, SequenceRange{First: chain.reached.LastSequence + 1, Last: chain.end.LastSequence}}
-			chain.visitedSequence = chain.reached.LastSequence
+			chain.visitedSequence, chain.lastBatch = chain.reached.LastSequence, chain.reached.Digest
 			chains[roster.digest] = append(chains[roster.digest], chain)
 		}
 	}
@@ -69,18 +74,24 @@ func matchDigests(first, second Digest) bool {
 }
 
 func (c *periodChain) isComplete() bool {
-	return c.end.LastSequence < c.firstSequence ||
+	return c.end.LastSequence < c.firstSequence || c.closingBatch != Digest{} && c.closingBatch == c.lastBatch ||
 		c.reached.Height == c.end.Height && (c.end.Height == 0 || matchDigests(c.reached.Digest, c.end.Digest))
 }
 
 // addLink advances c if link is its next one. A batch counts only in a file whose range, sequences, has all its bulletins.
-func (c *periodChain) addLink(link *Link, sequences SequenceRange) {
+// hasLaterEpoch is true if that file continues after the closing.
+func (c *periodChain) addLink(link *Link, sequences SequenceRange, hasLaterEpoch bool) {
 	batch := link.GetBatch()
+	if hasLaterEpoch && c.endsAtClosing && batch != nil && batch.GetLastSequence() == c.end.LastSequence {
+		c.closingBatch = link.Ready.Digest
+	}
 	isNext := link.Ready.Height == c.reached.Height+1 && (c.reached.Digest == Digest{} || link.Ready.Predecessor == c.reached.Digest)
 	isFirst := batch != nil && batch.FirstSequence == c.firstSequence && c.reached.LastSequence < c.firstSequence
 	if (isNext || isFirst) && link.Ready.Height <= c.end.Height &&
 		(batch == nil || sequences.Contains(batch.FirstSequence) && sequences.Contains(batch.GetLastSequence())) {
-		c.reached = link.GetHead().Position
+		if c.reached = link.GetHead().Position; batch != nil {
+			c.lastBatch = c.reached.Digest
+		}
 	}
 }
 

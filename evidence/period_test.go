@@ -40,18 +40,20 @@ func TestPeriodFollowsChainsThroughFilesAndEpochs(t *testing.T) {
 	heads = startHeads
 	addBatch("2")
 	addBatch("3")
+	addFile("last-opening", epoch.SignOpening(0, 2, heads[0]))
 	epoch = epoch.Adopt(epoch.NewSuccessor(nil, nil), heads, now)
 	heads, now = epoch.GetStartHeads(), now.Add(time.Minute)
-	addFile("opening", epoch.SignOpening(0, 2, heads[0]))
+	addFile("opening", epoch.SignOpening(0, 3, heads[0]))
 	addBatch("4")
-	addFile("restart", epoch.SignOpening(0, 3, heads[0]))
+	addFile("restart", epoch.SignOpening(0, 4, heads[0]))
 	addFile("idle", epoch.SignOpening(1, 1, heads[1]))
 	period.Latest = addCheckpoint("end")
 	addBatch("5")
 
+	commonPaths := []string{"last-opening"}
 	verifyPaths := func(paths ...string) (ids []string, err error) {
 		_, err = trusted.VerifyPeriod(evidence.PeriodRequest{
-			Period: period, Paths: paths,
+			Period: period, Paths: slices.Concat(paths, commonPaths),
 			Open: func(path string) (io.ReadCloser, error) { return io.NopCloser(bytes.NewReader(files[path])), nil },
 			Visit: func(_ *evidence.Roster, bulletin *evidence.ExportedBulletin) error {
 				ids = append(ids, bulletin.ID)
@@ -81,4 +83,8 @@ func TestPeriodFollowsChainsThroughFilesAndEpochs(t *testing.T) {
 		_, err := verifyPaths(paths...)
 		checkErrorContains(t, err, expected)
 	}
+	// Archive files, unlike an export of several epochs, must lead to the closing's digest.
+	commonPaths = nil
+	_, err := verifyPaths("start", "2", "3", "opening", "4", "restart", "end")
+	checkErrorContains(t, err, "chain of node-0 in epoch 1 from sequence 3")
 }
