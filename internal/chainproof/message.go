@@ -12,7 +12,7 @@ import (
 // Each message starts: kind u8 | nonce u64.
 const (
 	KindQuery = 142 // confirmed since i64 | count u32 | spans: sender u16 | first height u64 | last height u64
-	KindReply = 143 // vouches u8 | count u32 | ready entries
+	KindReply = 143 // unforked since i64 | count u32 | ready entries
 )
 
 // maxTraceLength bounds the entries of a reply, apart from the last one of each span.
@@ -59,8 +59,8 @@ func ParseQuery(roster *evidence.Roster, data []byte) (*Query, error) {
 // unforkedSince is 0, or a time since which this member knows that the group was not rolled back. No link
 // that was confirmed after it is on a discarded branch, so the member vouches for such links without a read.
 func (q *Query) AppendReply(buffer []byte, unforkedSince evidence.Time, readLink ReadFunc) []byte {
-	vouches := 0 < unforkedSince && unforkedSince <= q.confirmedSince
-	buffer = codec.AppendBool(codec.AppendUint64(append(buffer, KindReply), q.nonce), vouches)
+	vouches := isCovered(q.confirmedSince, unforkedSince)
+	buffer = codec.AppendUint64(codec.AppendUint64(append(buffer, KindReply), q.nonce), uint64(unforkedSince))
 	type cursor struct {
 		span
 		stamp evidence.Time
@@ -85,15 +85,15 @@ func (q *Query) AppendReply(buffer []byte, unforkedSince evidence.Time, readLink
 
 // reply has entries with unverified signatures, since only their digests count.
 type reply struct {
-	peer    int
-	nonce   uint64
-	vouches bool
-	entries []*evidence.Ready
+	peer          int
+	nonce         uint64
+	unforkedSince evidence.Time
+	entries       []*evidence.Ready
 }
 
 func parseReply(roster *evidence.Roster, peer int, data []byte) (reply, error) {
 	reader := codec.NewReader(data[1:])
-	parsed := reply{peer: peer, nonce: reader.ReadUint64(), vouches: reader.ReadBool()}
+	parsed := reply{peer: peer, nonce: reader.ReadUint64(), unforkedSince: evidence.Time(reader.ReadUint64())}
 	parsed.entries = codec.ReadList(reader, "ready entry", 2*roster.GetMemberCount()+maxTraceLength, func() *evidence.Ready {
 		return evidence.ReadEntryOf[*evidence.Ready](roster, reader)
 	})

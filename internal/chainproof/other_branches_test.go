@@ -70,3 +70,37 @@ func TestPeersVouchOnlyForLinksThatWereConfirmedWhileTheyStayedConnected(t *test
 		}
 	}
 }
+
+// Each search costs a group of 1,000 members up to 18 MB, which is more than the reply that it compares.
+func TestCatchUpNeedsOneSearchWhileTheQuorumLasts(t *testing.T) {
+	const forkTime, second = evidence.Time(1e18), evidence.Time(time.Second)
+	genuine, discarded := buildChain(nil, 30, 1), buildChain(nil, 30, 2)
+	for index := range genuine {
+		genuine[index].Certificate = testGroup.Confirm(forkTime+second*evidence.Time(1+index), genuine[index].Ready)
+	}
+	discarded[29].Certificate = testGroup.Confirm(forkTime, discarded[29].Ready)
+	f := newFixture(t, genuine, slices.Repeat([][]evidence.Delivery{genuine}, 6)...)
+	// One faulty peer vouches for every link, and the other for none.
+	f.heads, f.unforkedSince = nil, map[int]evidence.Time{0: 1, 2: forkTime + 1, 3: forkTime + 1, 4: forkTime + 1, 5: forkTime + 1}
+	queryCount, sendQuery := 0, f.epoch.SendQuery
+	f.epoch.SendQuery = func(peer int, query []byte) bool {
+		queryCount++
+		return sendQuery(peer, query)
+	}
+	requireResult := func(step string, links []evidence.Delivery, expectedCount int, expectsQuery bool) {
+		t.Helper()
+		queryCount = 0
+		if count := len(f.prover.RemoveOtherBranches(t.Context(), f.epoch, links, nil)); count != expectedCount || queryCount > 0 != expectsQuery {
+			t.Fatalf("%s: %d links remain after %d queries, expected %d, and a query: %t", step, count, queryCount, expectedCount, expectsQuery)
+		}
+	}
+	requireResult("without a quorum", genuine[:1], 1, true)
+	requireResult("still without a quorum", genuine[1:2], 1, true)
+	f.prover.SetQuorum(true)
+	requireResult("first reply", genuine[2:10], 8, true)
+	requireResult("second reply", genuine[10:20], 10, false)
+	requireResult("discarded branch", discarded, 0, true)
+	f.prover.SetQuorum(false)
+	f.prover.SetQuorum(true)
+	requireResult("after a loss of the quorum", genuine[20:25], 5, true)
+}

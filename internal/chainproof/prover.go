@@ -41,8 +41,9 @@ type Prover struct {
 	roster  *evidence.Roster
 	timeout time.Duration
 	// turn holds a value while a search is in progress, since a peer keeps only the latest query.
-	turn    chan struct{}
-	current atomic.Pointer[search]
+	turn     chan struct{}
+	current  atomic.Pointer[search]
+	vouchers vouchers
 }
 
 // NewProver takes the current roster. A call of the result ends once the peers have proven nothing for timeout.
@@ -50,9 +51,15 @@ func NewProver(roster *evidence.Roster, timeout time.Duration) *Prover {
 	return &Prover{roster: roster, timeout: timeout, turn: make(chan struct{}, 1)}
 }
 
+// SetQuorum follows each change in whether this member reaches a quorum.
+func (p *Prover) SetQuorum(hasQuorum bool) { p.vouchers.reset(hasQuorum) }
+
 // HandleReply takes a KindReply about the epoch of roster, and reports whether a search awaits it.
 func (p *Prover) HandleReply(peer int, roster *evidence.Roster, data []byte) (isAwaited bool, _ error) {
 	parsed, err := parseReply(roster, peer, data)
+	if err == nil {
+		p.vouchers.recordReply(parsed)
+	}
 	if s := p.current.Load(); err == nil && s != nil && s.nonce == parsed.nonce && s.Roster == roster && s.isAsked[peer].Swap(false) {
 		s.replies <- parsed
 		return true, nil
@@ -92,11 +99,22 @@ func (p *Prover) runSearch(ctx context.Context, epoch *Epoch, heights map[int]ui
 			s.addTarget(ctx, sender, height)
 		}
 	}
+	unforkedSince, replyCount := p.vouchers.findUnforkedSince(s.faultBound)
+	if isCovered(s.confirmedSince, unforkedSince) && !epoch.RequiresTrace {
+		for sender := range s.targets {
+			result.digests[sender] = result.claimed[sender]
+		}
+		return false
+	}
+	if s.confirmedSince > 0 && len(s.targets) > 0 {
+		p.vouchers.expectReplies(s.nonce)
+	}
 	p.current.Store(s)
 	defer p.current.Store(nil)
 	ctx, cancel := context.WithTimeout(ctx, p.timeout)
 	defer cancel()
-	if len(s.targets) > 0 {
+	// The witnesses need not be vouchers, so all peers are asked until most have stated their time.
+	if len(s.targets) > 0 && (s.confirmedSince == 0 || replyCount >= s.quorumSize-1) {
 		s.askWitnesses(ctx, epoch.witnesses)
 	}
 	if len(s.targets) > 0 {

@@ -169,7 +169,7 @@ func (s *search) buildQuery(isTracing bool) []byte {
 
 // addReply reports whether received has extended a trace.
 func (s *search) addReply(received reply) (hasAdvanced bool) {
-	if received.vouches && s.confirmedSince > 0 {
+	if isCovered(s.confirmedSince, received.unforkedSince) {
 		received.entries = nil
 		for sender, open := range s.targets {
 			ready := &evidence.Ready{Header: evidence.Header{Sender: sender, Digest: s.claimed[sender]}, Height: open.height}

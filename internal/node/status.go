@@ -120,6 +120,9 @@ func (n *Node) GetStatus() Status {
 }
 
 func (n *Node) logStateChange(previous, state *engineState) {
+	if state.hasQuorum != previous.hasQuorum {
+		n.backfiller.prover.SetQuorum(state.hasQuorum)
+	}
 	if state.hasQuorum && !previous.hasQuorum {
 		n.logger.Info("reached a quorum")
 	} else if previous.hasQuorum && !state.hasQuorum {
