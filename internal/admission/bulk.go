@@ -21,8 +21,7 @@ const (
 // IsBulk reports whether a message of kind can hold any number of signatures. Such a message
 // is deferred or dropped while its peer is over budget, so that the peer's votes pass it.
 func IsBulk(kind wire.Kind) bool {
-	return isRelayed(kind) || kind == wire.KindSupply || kind == wire.KindAnswer || kind == wire.KindLockReply ||
-		kind == wire.KindPollCertificate
+	return kind.IsBroadcast() || kind == wire.KindSupply || kind == wire.KindAnswer || kind == wire.KindLockReply
 }
 
 func isRelayed(kind wire.Kind) bool { return kind == wire.KindBlock || kind == wire.KindCertificate }

@@ -10,7 +10,7 @@ import (
 
 // isReply reports whether a message of kind answers a short request, and is therefore charged to its receiver.
 func isReply(kind wire.Kind) bool {
-	return kind == wire.KindAnswer || kind == wire.KindLockReply || kind == wire.KindProgress
+	return kind == wire.KindAnswer || kind == wire.KindLockReply || kind == wire.KindProgress || kind == wire.KindTermCertificate
 }
 
 // Path is how a message of the engine leaves.
@@ -29,7 +29,7 @@ func (c *Controller) SelectPath(now time.Duration, peer int, message wire.Messag
 	switch kind := message.GetKind(); {
 	case kind == wire.KindVote:
 		return WithReceipts
-	case isRelayed(kind) && peer == broadcast.AllPeers && c.isRelay(c.self), kind == wire.KindPollCertificate:
+	case kind.IsBroadcast() && peer == broadcast.AllPeers && (!isRelayed(kind) || c.isRelay(c.self)):
 		return ThroughTree
 	case isReply(kind) && c.control.GetDebt(now, peer) > 2*c.controlBurst:
 		// A reply is charged only once it is encoded, so peer can queue many requests before the first charge pauses it.
@@ -50,7 +50,7 @@ func (c *Controller) RecordSent(now time.Duration, peer int, message wire.Messag
 		}
 	} else if message.GetKind() == wire.KindPollSignature {
 		c.chargeControl(now, peer, 2*signatureCost)
-	} else if isReply(message.GetKind()) {
+	} else if isReply(message.GetKind()) && peer != broadcast.AllPeers {
 		c.control.Charge(now, peer, time.Duration(size)*repliedByteCost)
 		c.chargeBurst(now, peer, time.Duration(size)*receivedByteCost) // Most of repliedByteCost is for bandwidth.
 	}

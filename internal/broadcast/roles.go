@@ -60,7 +60,7 @@ func newRoles(config Config, heads []evidence.Head, locks durable.Locks, now Now
 	r.supplier.Stored = voter.StoredChains{State: r.state}
 	r.poll = catchup.NewPoll(member, r.state, r.fetcher.RecordClaim)
 	if config.Roster.IsLargeGroup() || config.ForcesCollectors {
-		r.poll.UseCollectors()
+		r.poll.UseCollectors(r.fetcher.IsFetchingInBulk)
 	}
 	r.sequencer = catchup.NewSequencer(member, r.state, r.ledger, r.state.GetHeldLinks(), r.poll)
 	r.rejoin = rejoin.New(member, writes, rejoin.Ports{
@@ -131,7 +131,11 @@ func (r *roles) routeMessage(from int, message wire.Message) {
 		r.handleCertificate(from, message.Certificate)
 		r.sender.HandleIdleRelay(from)
 	case *wire.Term:
-		r.election.HandleRequest(from, message)
+		r.election.HandleTerm(from, message)
+	case *wire.Complaint:
+		r.election.HandleComplaint(message)
+	case *wire.TermCertificate:
+		r.election.HandleTermCertificate(message)
 	case *wire.Probe:
 		r.election.HandleProbe(from, message)
 	case *wire.ProbeReply:
@@ -307,12 +311,11 @@ func (r *roles) handleConnection(peer int, isReachable bool) {
 	}
 	r.fetcher.HandleDisconnection(peer)
 	r.poll.HandleDisconnection(peer)
-	r.election.HandleDisconnection(peer)
 }
 
 // repeatState sends peer the state that is otherwise sent only when it changes.
 func (r *roles) repeatState(peer int) {
-	r.election.RepeatRequest(peer)
+	r.election.SendStatus(peer)
 	r.state.Equivocations.Gossip(peer)
 }
 

@@ -90,8 +90,10 @@ func TestCatchUpNeedsOneSearchWhileTheQuorumLasts(t *testing.T) {
 	requireResult := func(step string, links []evidence.Delivery, expectedCount int, expectsQuery bool) {
 		t.Helper()
 		queryCount = 0
-		if count := len(f.prover.RemoveOtherBranches(t.Context(), f.epoch, links, nil)); count != expectedCount || queryCount > 0 != expectsQuery {
-			t.Fatalf("%s: %d links remain after %d queries, expected %d, and a query: %t", step, count, queryCount, expectedCount, expectsQuery)
+		count := len(f.prover.RemoveOtherBranches(t.Context(), f.epoch, links, nil))
+		if count != expectedCount || queryCount > 0 != expectsQuery {
+			t.Fatalf("%s: %d links remain after %d queries, expected %d, and a query: %t",
+				step, count, queryCount, expectedCount, expectsQuery)
 		}
 	}
 	requireResult("without a quorum", genuine[:1], 1, true)

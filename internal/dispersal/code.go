@@ -161,7 +161,7 @@ func (c *Code) JoinShards(shards [][]byte, last *Shard) ([]byte, error) {
 		return nil, fmt.Errorf("join shards: %w", err)
 	}
 	block := bytes.Join(shards[:c.requiredCount], nil)[:last.size]
-	if kind := wire.Kind(block[0]); kind != wire.KindBlock && kind != wire.KindCertificate && kind != wire.KindPollCertificate {
+	if kind := wire.Kind(block[0]); !kind.IsBroadcast() {
 		return nil, fmt.Errorf("join shards: message kind is %d, expected a block or a certificate", kind)
 	}
 	return block, nil

@@ -104,8 +104,7 @@ func DecodeEnvelope(roster *evidence.Roster, data []byte) (*Envelope, error) {
 		reader.ReadInto(envelope.Routes[index].Tag[:])
 	}
 	envelope.Message = reader.GetRemaining()
-	if kind := wire.Kind(reader.ReadUint8()); kind != wire.KindBlock && kind != wire.KindCertificate &&
-		kind != wire.KindPollCertificate && (kind <= wire.MaxKind || IsOwnKind(kind)) {
+	if kind := wire.Kind(reader.ReadUint8()); !kind.IsBroadcast() && (kind <= wire.MaxKind || IsOwnKind(kind)) {
 		reader.Failf("message kind is %d, expected a block, a certificate or a time message", kind)
 	}
 	if err := reader.Err(); err != nil {

@@ -48,13 +48,10 @@ func (r *repairer) planRepair(tracked *flight) []branch {
 	return append(references, r.planCopies(tracked, remaining, directCount)...)
 }
 
-// planSpareRoutes returns references by which each member of a tree that has served nobody yet also gets the message
+// planSpareRoutes returns references by which each member of a tree that has carried no block yet also gets the message
 // from the next forwarders of branches. A new relay's first block then needs no repair unless three in a row are faulty.
 func (t *topology) planSpareRoutes(branches []branch) (references []branch) {
 	const spareCount = 2
-	if slices.ContainsFunc(branches, func(top branch) bool { return t.vertices[top.member].servedChildCount > 0 }) {
-		return nil
-	}
 	branches = slices.DeleteFunc(slices.Clone(branches), func(top branch) bool { return len(top.routes) == 0 })
 	for index, top := range branches {
 		reference := branch{member: top.member, isReference: true}

@@ -6,6 +6,7 @@ import (
 
 	"github.com/hillcrest-clearing/quorate/evidence"
 	"github.com/hillcrest-clearing/quorate/internal/ratelimit"
+	"github.com/hillcrest-clearing/quorate/internal/wire"
 )
 
 const (
@@ -69,6 +70,8 @@ type repairer struct {
 	flights []*flight
 	// recentTransitTime is a decaying maximum of the time to the receipts of most of the root's children.
 	recentTransitTime time.Duration
+	// hasRecordedBlock is true once the topology has the delays of a block.
+	hasRecordedBlock bool
 	// quorumTimes has the last two values of flight.quorumTime, by flight.defersReceipts.
 	quorumTimes map[bool][2]time.Duration
 	// budgets is indexed by member. Their counter is budgetTime, which each message advances by the
@@ -167,6 +170,7 @@ func (r *repairer) recordDelays() {
 		if tracked.receiptCount <= r.roster.GetFaultBound() {
 			return isOver
 		}
+		r.hasRecordedBlock = r.hasRecordedBlock || wire.Kind(tracked.message[0]) == wire.KindBlock
 		slices.Sort(tracked.transitTimes)
 		reference := tracked.transitTimes[min(r.roster.GetFaultBound()/2, len(tracked.transitTimes)-1)]
 		reference = max(reference, tracked.quorumTime/4)

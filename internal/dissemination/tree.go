@@ -98,7 +98,7 @@ func (t *Tree) Broadcast(now time.Duration, message []byte) {
 			(t.usesCollectors || !t.topology.takeChange() || !t.promptReceipts.TryCharge(now, promptReceiptCost, promptReceiptBurst))
 		started.mayStall = wire.Kind(message[0]) == wire.KindBlock && t.repairer.byteTime == 0
 		t.repairer.addFlight(started)
-		if t.sendBranches(started, branches); started.mayStall && !started.defersReceipts {
+		if t.sendBranches(started, branches); started.mayStall && !started.defersReceipts && !t.repairer.hasRecordedBlock {
 			spares := t.topology.planSpareRoutes(branches)
 			started.hasSpareRoutes = len(spares) > 0
 			t.sendBranches(started, spares)

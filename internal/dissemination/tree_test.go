@@ -383,7 +383,7 @@ func TestEnvelopeHasOnlyBlocksCertificatesAndTimeMessages(t *testing.T) {
 	for value := range 256 {
 		kind := wire.Kind(value)
 		isExpected := kind == wire.KindBlock || kind == wire.KindCertificate || kind == wire.KindPollCertificate ||
-			firstTimeKind <= kind && kind <= lastTimeKind
+			kind == wire.KindTermCertificate || firstTimeKind <= kind && kind <= lastTimeKind
 		if _, err := DecodeEnvelope(getRoster(61), EncodeEnvelope(&Envelope{Message: []byte{byte(kind)}})); (err == nil) != isExpected {
 			t.Errorf("kind %d gives error %v, expected validity %t", kind, err, isExpected)
 		}

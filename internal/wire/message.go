@@ -37,9 +37,16 @@ const (
 	KindPollProposal
 	KindPollSignature
 	KindPollCertificate
+	KindComplaint
+	KindTermCertificate
 
 	MaxKind Kind = 31
 )
+
+// IsBroadcast reports whether a message of kind k may reach all members through forwarders. Those kinds carry their own signatures.
+func (k Kind) IsBroadcast() bool {
+	return k == KindBlock || k == KindCertificate || k == KindPollCertificate || k == KindTermCertificate
+}
 
 // Message is a pointer to one of this package's message types. It is immutable once sent.
 type Message interface {
@@ -72,6 +79,8 @@ var constructors = map[Kind]func() Message{
 	KindPollProposal:    func() Message { return new(PollProposal) },
 	KindPollSignature:   func() Message { return new(PollSignature) },
 	KindPollCertificate: func() Message { return new(PollCertificate) },
+	KindComplaint:       func() Message { return new(Complaint) },
+	KindTermCertificate: func() Message { return new(TermCertificate) },
 }
 
 // Append appends: kind u8 | fields.

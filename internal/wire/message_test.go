@@ -63,7 +63,7 @@ func (f *fixture) listMessages() []wire.Message {
 		block,
 		&wire.Vote{BlockDigest: certificate.BlockDigest, Vote: certificate.Votes[0]},
 		&wire.Certificate{Certificate: certificate},
-		&wire.Term{Requested: 7, Ticket: &wire.Ticket{Member: 2, Output: evidence.Digest{9}, Proof: [80]byte{8}}},
+		&wire.Term{Purpose: wire.TermCandidacy, Number: 7, Ticket: &wire.Ticket{Member: 2, Output: evidence.Digest{9}, Proof: [80]byte{8}}},
 		&wire.Comparison{Entries: entries[:2]},
 		&wire.Heads{Heights: heights, SentAt: 7, CertifiedCounts: []uint64{0, 1, 0, 2}},
 		&wire.Fetch{Purpose: wire.PurposeCatchUp, SizeShift: wire.MaxSizeShift, Heights: heights},
@@ -83,7 +83,18 @@ func (f *fixture) listMessages() []wire.Message {
 		wire.NewPollProposal([]uint64{6}, heights),
 		&wire.PollSignature{Digest: evidence.Digest{1}, Signature: evidence.Signature{2}},
 		&wire.PollCertificate{Nonces: []uint64{6}, Heights: heights, Signatures: []evidence.MemberSignature{{}, {Member: 1}, {Member: 3}}},
+		wire.SignComplaint(f.Roster, 0, 7, 9, f.NodeKeys[0]),
+		f.buildTermCertificate(7, 0, 2),
 	}
+}
+
+func (f *fixture) buildTermCertificate(term uint64, members ...int) *wire.TermCertificate {
+	certificate := &wire.TermCertificate{Term: term, Slot: 9}
+	for _, member := range members {
+		complaint := wire.SignComplaint(f.Roster, member, term, certificate.Slot, f.NodeKeys[member])
+		certificate.Signatures = append(certificate.Signatures, complaint.MemberSignature)
+	}
+	return certificate
 }
 
 func TestEveryKindSurvivesRoundTrip(t *testing.T) {
@@ -95,10 +106,11 @@ func TestEveryKindSurvivesRoundTrip(t *testing.T) {
 func (f *fixture) checkRoundTrips(t *testing.T) {
 	t.Helper()
 	messages := f.listMessages()
-	if expected := int(wire.KindPollCertificate); len(messages) != expected {
+	if expected := int(wire.KindTermCertificate); len(messages) != expected {
 		t.Fatalf("fixture has %d kinds, expected %d", len(messages), expected)
 	}
-	for _, message := range append(messages, &wire.Term{Requested: 1, IsComplaint: true}, &wire.Probe{IsPadded: true}) {
+	namedLock := &wire.Submit{LockedHeight: 300, LockedDigest: evidence.Digest{1}}
+	for _, message := range append(messages, namedLock, &wire.Term{Purpose: wire.TermQuery}, &wire.Probe{IsPadded: true}) {
 		data := wire.Append(nil, message)
 		decoded, err := wire.Decode(f.Roster, 0, data)
 		clear(data) // The result must not alias its input.
@@ -156,6 +168,7 @@ func TestMalformedMessageIsRejected(t *testing.T) {
 		{&wire.Submit{Locks: []evidence.Delivery{uncertified, uncertified}}, "does not extend"},
 		{&wire.Submit{Locks: buildLocks(foreignLink, testTime)}, "link of another member"},
 		{&wire.Submit{Locks: buildLocks(&strippedLink, testTime)}, "has no payload"},
+		{f.buildTermCertificate(7, 2, 2), "expected ascending order"},
 		{&wire.Submit{Locks: f.locks[:1]}, "has no certificate"},
 		{&wire.Submit{Locks: []evidence.Delivery{f.delivery}}, "has a confirmation certificate"},
 		{&wire.Submit{Locks: buildLocks(f.delivery.Link, testTime-1)}, "does not certify"},

@@ -2,6 +2,7 @@ package wire
 
 import (
 	"bytes"
+	"crypto/sha256"
 	"fmt"
 	"slices"
 	"sync"
@@ -86,6 +87,20 @@ func addMessage(job *Job, message Message) {
 		job.addDeliveries(message.Locks)
 	case *LockReply:
 		job.addDeliveries(message.Chain)
+	case *Complaint:
+		job.addComplaints(message.Term, message.Slot, message.MemberSignature)
+	case *TermCertificate:
+		job.addComplaints(message.Term, message.Slot, message.Signatures...)
+	}
+}
+
+// addComplaints caches each signature, since the certificates of a slot's collectors share most.
+func (j *Job) addComplaints(term uint64, slot int64, signatures ...evidence.MemberSignature) {
+	message := slices.Clip(buildComplaintMessage(j.verifier.roster, term, slot))
+	for index, signed := range signatures {
+		if j.claimDigest(sha256.Sum256(evidence.AppendQuorumSignatures(message, signatures[index:index+1]))) {
+			j.checks = append(j.checks, evidence.SignatureCheck{Member: signed.Member, Message: message, Signature: signed.Signature})
+		}
 	}
 }
 

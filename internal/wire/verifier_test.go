@@ -48,6 +48,8 @@ func TestNoChangedBitPassesAsSigned(t *testing.T) {
 	for _, message := range []wire.Message{
 		buildSubmit(f.opening.Subject, f.batch),
 		&wire.Submit{Locks: f.locks},
+		wire.SignComplaint(f.Roster, 0, 7, 9, f.NodeKeys[0]),
+		f.buildTermCertificate(7, 0, 2),
 		&wire.Certificate{Certificate: f.delivery.Certificate},
 		&wire.Supply{Purpose: wire.PurposeCatchUp, HasMore: true, Deliveries: []evidence.Delivery{f.delivery}},
 	} {

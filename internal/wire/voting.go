@@ -15,6 +15,10 @@ type Submit struct {
 	Entries []evidence.Entry
 	// Locks are undelivered links of the sender that the relay or its voters may lack.
 	Locks []evidence.Delivery
+	// LockedHeight and LockedDigest name the sender's last lock in place of Locks, unless the height is 0.
+	// A relay that lacks it sends a LinkRequest.
+	LockedHeight uint64
+	LockedDigest evidence.Digest
 }
 
 // GetKind returns KindSubmit.
@@ -28,9 +32,13 @@ func (m *Submit) GetSender(from int) int {
 	return m.Entries[0].GetHeader().Sender
 }
 
-// entry count u32 | entries | deliveries
+// entry count u32 | entries | deliveries | locked height uvarint | unless that is 0: locked digest [32]
 func (m *Submit) appendFields(buffer []byte) []byte {
-	return evidence.AppendDeliveries(appendEntries(buffer, m.Entries), m.Locks)
+	buffer = codec.AppendUvarint(evidence.AppendDeliveries(appendEntries(buffer, m.Entries), m.Locks), m.LockedHeight)
+	if m.LockedHeight > 0 {
+		buffer = evidence.AppendDigest(buffer, m.LockedDigest)
+	}
+	return buffer
 }
 
 func (m *Submit) readFields(roster *evidence.Roster, from int, reader *codec.Reader) {
@@ -44,6 +52,9 @@ func (m *Submit) readFields(roster *evidence.Roster, from int, reader *codec.Rea
 		}
 	}
 	m.Locks = readLocks(roster, reader)
+	if m.LockedHeight = reader.ReadUvarint(); m.LockedHeight > 0 {
+		m.LockedDigest = evidence.ReadDigest(reader)
+	}
 	isForeign := func(link evidence.Delivery) bool { return link.Ready.Sender != from || m.GetSender(from) != from }
 	if reader.Err() == nil && slices.ContainsFunc(m.Locks, isForeign) {
 		reader.Failf("member %d submits a link of another member", from)

@@ -27,6 +27,8 @@ type collectedPoll struct {
 	retryAt  time.Duration
 	// directAt is the counter value from which the member asks every peer too. It is 0 while no certificate is needed.
 	directAt time.Duration
+	// isFetchingInBulk is that of the Fetcher.
+	isFetchingInBulk func() bool
 	// nextLockClaimAt is when the overdue locks are next claimed.
 	nextLockClaimAt time.Duration
 }
@@ -41,7 +43,9 @@ type collectedRequest struct {
 }
 
 // UseCollectors precedes all inputs. It makes the member ask every peer only if the collectors fail.
-func (p *Poll) UseCollectors() { p.collector = newCollector(p.member, p.chains, p.handleCertificate) }
+func (p *Poll) UseCollectors(isFetchingInBulk func() bool) {
+	p.collector, p.isFetchingInBulk = newCollector(p.member, p.chains, p.handleCertificate), isFetchingInBulk
+}
 
 // HandleCollection takes a message of a collected poll. It requires that the member can vote.
 func (p *Poll) HandleCollection(peer int, message wire.Message) {
@@ -74,7 +78,8 @@ func (p *Poll) needsCertificate() bool {
 	return p.completeThrough < p.computeNeededTime() || p.member.Now.Counter >= p.currentUntil-ComputeMaxLag(p.member.Roster)/2
 }
 
-// tickCollectors reports whether the member must also ask every peer.
+// tickCollectors reports whether the member must also ask every peer. That helps only against faulty collectors. It cannot succeed
+// while the member lacks links or has an overdue lock, as all members have after a stall, so either restarts the timeout.
 func (p *Poll) tickCollectors() (hasFailed bool) {
 	member, now, maxLag := p.member, p.member.Now.Counter, ComputeMaxLag(p.member.Roster)
 	p.requests = slices.DeleteFunc(p.requests, func(old *collectedRequest) bool { return now >= old.expiresAt })
@@ -84,7 +89,7 @@ func (p *Poll) tickCollectors() (hasFailed bool) {
 		p.directAt = 0
 		return false
 	}
-	if p.directAt == 0 {
+	if p.directAt == 0 || p.isFetchingInBulk() {
 		// A busy host delays the collections, and the requests to all peers would delay them further.
 		if p.directAt = now + maxLag*pollIntervalPercent/100; member.Now.IsHostBusy {
 			p.directAt = now + 2*maxLag
@@ -184,7 +189,7 @@ func (p *Poll) claimOverdueLocks() {
 	}
 	heights := p.listLockedHeights(now.Time.Earliest.Add(-interval))
 	if !hasReached(p.chains, Claim{Heights: heights, IsDelivered: true}) {
-		p.nextLockClaimAt = now.Counter + interval
+		p.nextLockClaimAt, p.directAt = now.Counter+interval, 0
 		p.member.SendToRandomPeers(computeFinisherSpread(len(p.peers)), &wire.Progress{Heights: heights})
 	}
 }

@@ -13,7 +13,7 @@ import (
 func newCollectedPoll(t *testing.T, memberCount int) *testedPoll {
 	t.Helper()
 	p := newTestedPoll(t, memberCount)
-	p.UseCollectors()
+	p.UseCollectors(func() bool { return false })
 	return p
 }
 
@@ -209,4 +209,16 @@ func TestOverdueLockIsClaimedToASample(t *testing.T) {
 	claim := roletest.RequireSent[*wire.Progress](p.Fixture, computeFinisherSpread(memberCount))[0].Message
 	p.HandleReply(roletest.Other, claim)
 	roletest.RequireElements(t, "claimed heights", p.claims[0].Heights, buildHeights(p.Fixture, 1)...)
+}
+
+// A stall or a backlog has the same effect at many members, and their requests to all peers would prolong it.
+func TestMemberThatNoPollCanConfirmAsksFewPeers(t *testing.T) {
+	const memberCount, duration = 1000, 20 * time.Second
+	stalled, fetching := newCollectedPoll(t, memberCount), newTestedPoll(t, memberCount)
+	stalled.certified[roletest.Sender], stalled.lockedAt = make([]evidence.Delivery, 1), stalled.GetTime()
+	stalled.RunTicks(duration, stalled.Tick)
+	roletest.RequireSent[*wire.ProgressRequest](stalled.Fixture, 0)
+	fetching.UseCollectors(func() bool { return true })
+	fetching.RunTicks(duration, fetching.Tick)
+	roletest.RequireBetween(t, "request count of a catch-up", len(roletest.TakeSent[*wire.ProgressRequest](fetching.Fixture)), 100, 300)
 }

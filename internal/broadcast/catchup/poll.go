@@ -196,10 +196,15 @@ func (p *Poll) Tick() {
 		}
 	}
 	p.countReachedPeers()
-	if (p.collector == nil || p.tickCollectors()) && !p.member.IsYieldingToRound() {
+	switch asksAllPeers := p.collector == nil || p.tickCollectors(); {
+	case p.member.IsYieldingToRound():
+	case asksAllPeers:
 		p.sendDemandedRequests()
-		p.sendPeriodicRequests()
+		p.sendPeriodicRequests(len(p.peers))
 		p.repeatRequests()
+	case p.isFetchingInBulk():
+		// A large group's announcements name one supplier a second, and each serves only its share.
+		p.sendPeriodicRequests(0)
 	}
 }
 
@@ -230,11 +235,11 @@ func (p *Poll) sendDemandedRequests() {
 	})
 }
 
-// sendPeriodicRequests asks the peers that are due. It spreads the requests over half of the poll interval.
-func (p *Poll) sendPeriodicRequests() {
+// sendPeriodicRequests asks a few of the peers that are due, and enough to ask peerCount in half of the poll interval.
+func (p *Poll) sendPeriodicRequests(peerCount int) {
 	now, maxLag := p.member.Now.Counter, ComputeMaxLag(p.member.Roster)
 	interval := maxLag * pollIntervalPercent / 100
-	maxCount := max(4, int(2*time.Duration(len(p.peers))*p.member.Timing.TickInterval/interval))
+	maxCount := max(4, int(2*time.Duration(peerCount)*p.member.Timing.TickInterval/interval))
 	p.sendRequestsInTurn(&p.nextPeriodicIndex, maxCount, func(poll *peerPoll) bool {
 		dueAt := poll.latest.expiresAt
 		if !poll.isPending() {

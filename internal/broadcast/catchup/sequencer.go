@@ -36,6 +36,8 @@ type Sequencer struct {
 	requestRate ratelimit.Bucket
 	nextPeer    int
 	surveyCount uint64
+	// mergedSize is the size of held after the last merge, or 0 if the survey has changed since. A merge takes n steps or more.
+	mergedSize int64
 }
 
 // survey collects the heights up to which the members have confirmed each chain.
@@ -68,7 +70,7 @@ func (s *Sequencer) StartInput() {
 	if now := s.member.Now; now.Counter >= s.poll.GetCurrentUntil() {
 		s.currentSince, s.hasCoveredOutage = 0, false
 	} else if s.currentSince == 0 && now.HasTime {
-		s.currentSince, s.survey = now.Time.Latest, nil
+		s.currentSince, s.survey, s.mergedSize = now.Time.Latest, nil, 0
 		s.poll.DemandCompleteness(s.currentSince)
 	} else if s.currentSince != 0 && !s.hasCoveredOutage && s.poll.GetCompleteThrough() >= s.currentSince {
 		s.stopHolding()
@@ -84,9 +86,10 @@ func (s *Sequencer) stopHolding() {
 
 // FinishInput delivers the links that no longer wait.
 func (s *Sequencer) FinishInput() {
-	if s.held.IsEmpty() {
+	if s.held.IsEmpty() || s.held.GetSize() == s.mergedSize {
 		return
 	}
+	defer func() { s.mergedSize = s.held.GetSize() }()
 	switch {
 	case s.survey == nil || s.survey.bounds == nil:
 		// Neither an opening entry nor a link that precedes the next one of every sender needs a survey.
@@ -120,8 +123,8 @@ func (s *Sequencer) startSurvey() {
 		s.survey.horizon = max(s.survey.horizon, s.member.Now.Time.Earliest)
 	}
 	s.recordReply(s.member.Self, listHeights(s.chains, memberCount, true))
-	// Busy hosts that have lost their currency together would starve the time rounds with n² requests.
-	if now := s.member.Now; now.IsHostBusy && s.poll.collector != nil && s.member.VoterState == wire.VoterRejoined {
+	// After a stall all members hold links, and their n² requests would prolong it.
+	if now := s.member.Now; (now.HasTime || now.IsHostBusy) && s.poll.collector != nil && s.member.VoterState == wire.VoterRejoined {
 		s.survey.usesCertificates, s.survey.certifiedAt = true, now.Counter
 		s.survey.dueAt = slices.Repeat([]time.Duration{now.Counter + 2*ComputeMaxLag(s.member.Roster)}, memberCount)
 	}
@@ -141,6 +144,7 @@ func (s *Sequencer) takeCertificate() {
 		} else if survey.bounds == nil {
 			survey.bounds = slices.Clone(certificate.Heights)
 		}
+		s.mergedSize = 0
 		for sender, height := range certificate.Heights {
 			survey.bounds[sender] = min(survey.bounds[sender], height)
 		}
@@ -149,6 +153,7 @@ func (s *Sequencer) takeCertificate() {
 
 // Tick counts the replies beyond the first quorum, which outvote false heights, and repeats requests.
 func (s *Sequencer) Tick() {
+	s.mergedSize = 0
 	if s.survey != nil && s.survey.usesCertificates {
 		s.takeCertificate()
 	}
@@ -203,7 +208,7 @@ func (s *Sequencer) recordReply(member int, heights []uint64) {
 // computeBounds never raises a bound, so that no member can prolong a wait.
 func (s *Sequencer) computeBounds() {
 	survey := s.survey
-	survey.hasNewReply = false
+	survey.hasNewReply, s.mergedSize = false, 0
 	heights := make([]uint64, 0, survey.replyCount)
 	for sender, bound := range survey.bounds {
 		if !s.isAwaited(sender) {

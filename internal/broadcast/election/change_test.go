@@ -10,8 +10,6 @@ import (
 	"github.com/hillcrest-clearing/quorate/internal/wire"
 )
 
-func (e *testedElection) hasCommitted() bool { return e.request.GetCommittedTerm() > e.agreed }
-
 // measureTimeout returns the time until the member asks for another relay.
 func (e *testedElection) measureTimeout() time.Duration {
 	startedAt := e.Member.Now.Counter
@@ -26,40 +24,6 @@ func (e *testedElection) failRelay() {
 	e.HandleBlock(e.GetRelays().Current)
 	e.measureTimeout()
 	e.electAnother()
-}
-
-func TestLiarsAndOneHonestComplaintEndNoTerm(t *testing.T) {
-	e := startElection(t)
-	e.exposed = []int{1}
-	e.receive(wire.Term{Requested: e.agreed + 1}, 5, 6)
-	e.receive(wire.Term{Requested: e.agreed + 1, IsComplaint: true}, 1, 4)
-	e.runFor(time.Second)
-	e.requireRequest(false)
-	e.receive(wire.Term{Requested: e.agreed + 1, IsComplaint: true}, 3)
-	roletest.RequireEqual(t, "request after four complaints", e.hasCommitted(), true)
-}
-
-func TestOwnComplaintIsNoRequest(t *testing.T) {
-	e := startElection(t)
-	e.HandleBlock(roletest.Relay)
-	e.runFor(time.Second)
-	e.requireRequest(true)
-	roletest.RequireEqual(t, "request after one complaint", e.hasCommitted(), false)
-	e.receive(wire.Term{Requested: e.agreed + 1}, 4, 5, 6)
-	roletest.RequireEqual(t, "request after f+1 requests", e.hasCommitted(), true)
-	roletest.RequireEqual(t, "owner of the ticket", e.request.Ticket.Member, roletest.Self)
-}
-
-func TestComplaintsTellALaggingMemberTheTerm(t *testing.T) {
-	e := startElection(t)
-	e.receive(wire.Term{Requested: e.agreed + 6, IsComplaint: true}, 4, 5, 6)
-	roletest.RequireEqual(t, "requested term", e.request.Requested, e.agreed+5)
-}
-
-func TestComplaintOfTermZeroRequestsNothing(t *testing.T) {
-	e := startElection(t)
-	e.receive(wire.Term{IsComplaint: true}, 3, 4, 5, 6)
-	e.requireRequest(false)
 }
 
 func TestShortRunOfSilentRelaysLeavesTheTimeout(t *testing.T) {
@@ -147,17 +111,9 @@ func TestCycleWithinItsLimitCausesNoReportOfOmission(t *testing.T) {
 	e.requireRequest(false)
 }
 
-func TestComplaintAfterARequestKeepsTheRequest(t *testing.T) {
-	e := startElection(t)
-	e.receive(wire.Term{Requested: e.agreed + 1}, 4, 5, 6)
-	e.ReportOmission()
-	e.update()
-	roletest.RequireEqual(t, "request", e.hasCommitted(), true)
-}
-
 func TestRelayCannotSucceedItself(t *testing.T) {
 	e := startElection(t)
-	own := wire.Term{Requested: e.agreed + 1, Ticket: buildTicket(roletest.Relay, 0)}
+	own := wire.Term{Number: e.agreed + 1, Ticket: buildTicket(roletest.Relay, 0)}
 	e.receive(own, roletest.Relay)
 	roletest.RequireEqual(t, "successor", e.GetRelays().Successor, local.NoMember)
 	e.elect(roletest.Other)
@@ -170,7 +126,7 @@ func TestTicketsThatCameWithComplaintsSaveTheHandoverWait(t *testing.T) {
 	e.Member.SetReachable(roletest.Relay, false)
 	e.runFor(time.Second)
 	e.HandleBlock(roletest.Relay)
-	e.receive(wire.Term{Requested: e.agreed + 1, Ticket: buildTicket(5, 10)}, 3, 4, 5, 6)
+	e.startTerm(e.agreed+1, buildTicket(5, 10))
 	roletest.RequireEqual(t, "relay", e.GetRelays().Current, 5)
 }
 
@@ -186,9 +142,8 @@ func TestNobodyIsOmittedOnSlowLinks(t *testing.T) {
 func TestChallengeEndsOnlyOneTerm(t *testing.T) {
 	e := startElection(t)
 	e.runCycles(math.MaxInt, 3*e.monitor.getFloor()/2)
-	e.agreed++
 	e.HandleBlock(roletest.Relay)
-	e.receive(wire.Term{Requested: e.agreed, Ticket: buildTicket(5, 10)}, 3, 4, 5, 6)
+	e.startTerm(e.agreed+1, buildTicket(5, 10))
 	e.Tick()
 	e.update()
 	e.requireRequest(false)

@@ -19,7 +19,7 @@ const (
 
 // Relays are the members that may relay for others. A field is local.NoMember if no member has that role.
 type Relays struct {
-	// Successor holds the lowest known ticket for the next term, once some member has requested that term.
+	// Successor holds the lowest known ticket for the next term, once a candidate has announced one.
 	Current, Successor, Previous int
 }
 
@@ -48,7 +48,7 @@ type Election struct {
 	term      uint64
 	relays    Relays
 	startedAt time.Duration
-	// agreedAt is when a quorum requested a term above term, or local.Never.
+	// agreedAt is when a term above term got its certificate, or local.Never.
 	agreedAt time.Duration
 	// blockAt is when the relay sent its last block, or local.Never once that has a certificate.
 	blockAt time.Duration
@@ -63,7 +63,7 @@ type Election struct {
 // New returns an Election without a relay.
 func New(member *local.Member, ports Ports) *Election {
 	election := &Election{
-		member: member, ports: ports, terms: newTerms(member, ports.Lottery, ports.CanVote, ports.MayDraw, ports.IsExposed),
+		member: member, ports: ports, terms: newTerms(member, ports.Lottery, ports.MayDraw, ports.IsExposed),
 		monitor:  newMonitor(member),
 		prober:   prober{member: member, lastPeer: member.Self, starts: make([]probeStart, member.Roster.GetMemberCount())},
 		relays:   Relays{Current: local.NoMember, Successor: local.NoMember, Previous: local.NoMember},
@@ -77,14 +77,17 @@ func New(member *local.Member, ports Ports) *Election {
 // GetRelays returns the result of the last Update.
 func (e *Election) GetRelays() Relays { return e.relays }
 
-// HandleRequest takes a peer's request.
-func (e *Election) HandleRequest(from int, request *wire.Term) {
-	if request.Requested == 0 {
-		e.RepeatRequest(from)
-		return
-	}
-	e.terms.handleRequest(from, request)
-	e.hasSeenComplaint = e.hasSeenComplaint || request.IsComplaint
+// HandleTerm takes a peer's statement.
+func (e *Election) HandleTerm(from int, statement *wire.Term) {
+	e.terms.handleStatement(from, statement)
+}
+
+// HandleComplaint takes a peer's verified complaint.
+func (e *Election) HandleComplaint(complaint *wire.Complaint) { e.terms.handleComplaint(complaint) }
+
+// HandleTermCertificate takes a verified certificate from any peer.
+func (e *Election) HandleTermCertificate(certificate *wire.TermCertificate) {
+	e.terms.handleCertificate(certificate)
 }
 
 // MeasureLinks probes this member's links, unless a recent result exists.
@@ -104,15 +107,12 @@ func (e *Election) HandleProbeReply(from int, reply *wire.ProbeReply) {
 	}
 }
 
-// RepeatRequest sends peer this member's request, if it has one.
-func (e *Election) RepeatRequest(peer int) {
-	if own := *e.terms.getOwnRequest(); own.Requested > 0 {
-		e.member.Send(peer, &own)
+// SendStatus tells peer this member's term, if it has one.
+func (e *Election) SendStatus(peer int) {
+	if e.terms.current > 0 {
+		e.member.Send(peer, e.terms.buildStatus())
 	}
 }
-
-// HandleDisconnection forgets peer's request. The peer repeats it on a new connection, unless it has restarted.
-func (e *Election) HandleDisconnection(peer int) { e.terms.requests[peer] = wire.Term{} }
 
 // HandleBlock follows this member's vote on a block of relay, which then owes a certificate.
 func (e *Election) HandleBlock(relay int) {
@@ -185,21 +185,16 @@ func (e *Election) Tick() {
 	}
 	e.monitor.expireMeasurements()
 	e.updateTimeout()
-	if e.terms.withdrawExpiredComplaint(); !e.terms.hasAsked() && !e.IsTermEnding() {
+	if e.terms.renewComplaint(); !e.terms.hasAsked() && !e.IsTermEnding() {
 		e.hasFailed, e.isOmitted = false, false
 	}
-	if e.terms.getOwnRequest().Requested == 0 {
-		e.terms.advanceTerm()
-	}
-	if !e.terms.mayDraw() {
+	if e.terms.queryClaimant(); !e.terms.mayDraw() {
 		return
 	}
-	e.terms.abandonLostTerm()
 	switch relay := e.relays.Current; {
 	case e.terms.current == 0:
 		// Terms rise by one from a value that depends on the time, so no member can choose a key that wins them.
-		e.terms.requestTerm((uint64(e.member.Now.Time.Earliest)/uint64(firstTermPeriod) + 1) << 24)
-		e.terms.queryMissingRequest()
+		e.terms.requestTerm((uint64(e.member.Now.Time.Earliest)/uint64(firstTermPeriod) + 1) * wire.FirstTermSpacing)
 	case e.IsTermEnding():
 	case relay == local.NoMember || e.member.Now.Counter-e.startedAt > maxTermLength && e.monitor.mayBeBeaten():
 		e.terms.sendComplaint()
@@ -214,16 +209,14 @@ func (e *Election) IsSteady(minTermLength time.Duration) bool {
 	return !e.IsTermEnding() && now-e.startedAt >= minTermLength && now-e.monitor.getAllowance() <= e.monitor.cycle.startedAt
 }
 
-// IsTermEnding reports whether a quorum has requested a new term that this member does not follow yet.
+// IsTermEnding reports whether a term has a certificate, and this member does not follow it yet.
 func (e *Election) IsTermEnding() bool { return e.term != e.terms.current }
 
-// computeHandoverTime returns when the new term starts. It waits for the tickets of the slower honest members, since
-// among the first q the liars hold half, and for a certificate that is not overdue, so that no entry is in two blocks.
+// computeHandoverTime returns when the new term starts. It waits for the tickets of the slower
+// honest members, and for a certificate that is not overdue, so that no entry is in two blocks.
 func (e *Election) computeHandoverTime() time.Duration {
-	handoverAt := e.agreedAt
-	if !e.terms.haveAllRequested() {
-		handoverAt = max(handoverAt, min(e.terms.askedAt, e.agreedAt)+2*e.member.Distance+e.member.Timing.TickInterval/2)
-	}
+	ticketTime := e.member.Timing.TickInterval / 4
+	handoverAt := max(e.agreedAt, min(e.terms.askedAt+ticketTime, e.agreedAt)+ticketTime+2*e.member.Distance)
 	if e.blockAt != local.Never && (e.relays.Current == e.member.Self || e.member.IsReachablePeer(e.relays.Current)) {
 		handoverAt = max(handoverAt, min(e.blockAt, e.agreedAt)+2*max(e.member.CycleTime, e.monitor.getFloor()))
 	}

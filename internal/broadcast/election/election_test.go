@@ -1,7 +1,6 @@
 package election
 
 import (
-	"math"
 	"slices"
 	"strings"
 	"testing"
@@ -30,9 +29,11 @@ type testedElection struct {
 	verifyCount, askCount int
 	// transferTime delays the reply to a padded probe.
 	transferTime time.Duration
-	// agreed is the last term that the peers have started, and request the tested member's last request to all.
-	agreed  uint64
-	request wire.Term
+	// agreed is the last term that the peers have started.
+	agreed uint64
+	// complaint and candidacy are the tested member's last ones.
+	complaint wire.Complaint
+	candidacy wire.Term
 }
 
 // startElection returns a member that follows roletest.Relay.
@@ -45,7 +46,7 @@ func startElectionOfSize(t *testing.T, memberCount int) *testedElection {
 	t.Helper()
 	e := newTestedElection(t, memberCount)
 	e.runFor(e.Member.Timing.TickInterval)
-	e.agreed = e.request.Requested - 1
+	e.agreed = e.complaint.Term - 1
 	e.elect(roletest.Relay)
 	return e
 }
@@ -87,8 +88,11 @@ func (e *testedElection) update() {
 	}
 	for _, sent := range roletest.TakeSent[*wire.Term](e.Fixture) {
 		if sent.To == local.AllPeers {
-			e.request = *sent.Message
+			e.candidacy = *sent.Message
 		}
+	}
+	for _, sent := range roletest.TakeSent[*wire.Complaint](e.Fixture) {
+		e.complaint = *sent.Message
 	}
 }
 
@@ -104,20 +108,26 @@ func (e *testedElection) runFor(duration time.Duration) {
 	}
 }
 
-func (e *testedElection) receive(request wire.Term, peers ...int) {
+func (e *testedElection) receive(statement wire.Term, peers ...int) {
 	for _, peer := range peers {
-		e.HandleRequest(peer, &request)
+		e.HandleTerm(peer, &statement)
 		e.update()
 	}
 }
 
-// elect has all peers request the next term with a ticket of relay.
+// startTerm gives the member the certificate of term, after ticket unless that is nil.
+func (e *testedElection) startTerm(term uint64, ticket *wire.Ticket) {
+	if e.agreed = term; ticket != nil {
+		e.receive(wire.Term{Purpose: wire.TermCandidacy, Number: term, Ticket: ticket}, 1)
+	}
+	e.HandleTermCertificate(&wire.TermCertificate{Term: term})
+	e.update()
+}
+
+// elect starts the next term with a ticket of relay.
 func (e *testedElection) elect(relay int) {
 	e.T.Helper()
-	e.agreed++
-	for peer := 1; peer < e.GetMemberCount(); peer++ {
-		e.receive(wire.Term{Requested: e.agreed, Ticket: buildTicket(relay, 10)}, peer)
-	}
+	e.startTerm(e.agreed+1, buildTicket(relay, 10))
 	for end := e.Member.Now.Counter + e.Limits.BlockLifetime; e.GetRelays().Current != relay && e.Member.Now.Counter < end; {
 		e.runFor(time.Millisecond)
 	}
@@ -128,7 +138,10 @@ func (e *testedElection) electAnother() {
 	e.elect(roletest.Relay + roletest.Other - e.GetRelays().Current)
 }
 
-func (e *testedElection) hasRequested() bool { return e.request.Requested > e.agreed }
+// hasRequested reports whether the member has complained in the present slot or for the next.
+func (e *testedElection) hasRequested() bool {
+	return e.complaint.Term > e.agreed && e.complaint.Slot >= ComputeSlot(e.Roster, e.GetTime())
+}
 
 func (e *testedElection) requireRequest(expected bool) {
 	e.T.Helper()
@@ -142,82 +155,6 @@ func (e *testedElection) runCycles(count int, length time.Duration) {
 		e.runFor(length)
 		e.HandleCertificate(e.GetRelays().Current, false)
 	}
-}
-
-func TestFaultyMembersAloneMoveNoTerm(t *testing.T) {
-	e := startElection(t)
-	e.receive(wire.Term{Requested: math.MaxUint64, Ticket: buildTicket(5, 0)}, 5, 6)
-	e.runFor(10 * time.Second)
-	e.requireRequest(false)
-	e.receive(wire.Term{Requested: e.agreed + 1, Ticket: buildTicket(4, 1)}, 4)
-	roletest.RequireEqual(t, "term requested after f+1 requests", e.request.Requested, e.agreed+1)
-	roletest.RequireEqual(t, "forwarded ticket", *e.request.Ticket, *buildTicket(4, 1))
-	e.runFor(time.Second)
-	roletest.RequireEqual(t, "relays after q-1 requests", e.GetRelays(),
-		Relays{Current: roletest.Relay, Successor: 4, Previous: local.NoMember})
-	e.receive(wire.Term{Requested: e.agreed + 1}, 3)
-	e.runFor(time.Second)
-	roletest.RequireEqual(t, "relays after q requests", e.GetRelays(),
-		Relays{Current: 4, Successor: local.NoMember, Previous: roletest.Relay})
-}
-
-func TestRequestsOfExposedAndDisconnectedMembersAreNotJoined(t *testing.T) {
-	e := startElection(t)
-	e.exposed = []int{6}
-	e.receive(wire.Term{Requested: e.agreed + 1, Ticket: buildTicket(6, 0)}, 6)
-	e.receive(wire.Term{Requested: e.agreed + 1}, 4, 5)
-	e.HandleDisconnection(5)
-	e.receive(wire.Term{Requested: e.agreed + 1}, 3)
-	e.requireRequest(false)
-	roletest.RequireEqual(t, "successor", e.GetRelays().Successor, local.NoMember)
-}
-
-func TestLateLowerTicketWinsAndIsPassedOn(t *testing.T) {
-	e := startElection(t)
-	e.HandleRequest(5, &wire.Term{Requested: e.agreed, Ticket: buildTicket(5, 1)})
-	roletest.RequireEqual(t, "result of Update", e.Update(), true)
-	roletest.RequireEqual(t, "relay", e.GetRelays().Current, 5)
-	roletest.RequireBetween(t, "count of forwarded requests", len(roletest.TakeSent[*wire.Term](e.Fixture)), 1, memberCount)
-	e.HandleRequest(4, &wire.Term{Requested: e.agreed, Ticket: buildTicket(4, 2)})
-	e.RepeatRequest(6)
-	roletest.RequireEqual(t, "owner of the repeated ticket", roletest.RequireSent[*wire.Term](e.Fixture, 1)[0].Message.Ticket.Member, 5)
-}
-
-func TestForgedTicketsCostOneCheckInEachTerm(t *testing.T) {
-	e := startElection(t)
-	forged, initialCount := buildTicket(5, 0), e.verifyCount
-	forged.Proof[0] = 1
-	for range 10 {
-		e.receive(wire.Term{Requested: e.agreed, Ticket: forged}, 5)
-	}
-	roletest.RequireEqual(t, "count of checks", e.verifyCount-initialCount, 1)
-	roletest.RequireEqual(t, "relay", e.GetRelays().Current, roletest.Relay)
-	e.electAnother()
-	e.receive(wire.Term{Requested: e.agreed, Ticket: buildTicket(5, 0)}, 5)
-	roletest.RequireEqual(t, "relay", e.GetRelays().Current, 5)
-}
-
-func TestRelayAndLaggingMemberDrawNoTicket(t *testing.T) {
-	for _, isRelay := range []bool{false, true} {
-		e := startElection(t)
-		if e.cannotDraw = !isRelay; isRelay {
-			e.elect(roletest.Self)
-		}
-		e.receive(wire.Term{Requested: e.agreed + 1}, 4, 5, 6)
-		roletest.RequireEqual(t, "request", e.request, wire.Term{Requested: e.agreed + 1})
-	}
-}
-
-func TestTermWithoutATicketIsPassed(t *testing.T) {
-	e := startElection(t)
-	e.cannotDraw, e.agreed = true, e.agreed+5
-	e.receive(wire.Term{Requested: e.agreed - 4, Ticket: buildTicket(5, 0)}, 5)
-	e.receive(wire.Term{Requested: e.agreed}, 1, 2, 3, 4, 6)
-	e.runFor(time.Second)
-	roletest.RequireEqual(t, "relay", e.GetRelays().Current, local.NoMember)
-	e.cannotDraw = false
-	e.runFor(time.Second)
-	e.requireRequest(true)
 }
 
 func TestRelayIsReplaced(t *testing.T) {
@@ -343,51 +280,6 @@ func TestMemberIsLeftOmittedUntilTheNextTerm(t *testing.T) {
 	roletest.RequireEqual(t, "IsLeftOmitted in the next term", e.IsLeftOmitted(), false)
 }
 
-func TestMemberRepeatsItsFirstRequestOnlyOnceItCanVote(t *testing.T) {
-	const term = 1 << 60
-	e := newTestedElection(t, memberCount)
-	e.cannotDraw = true
-	for _, peer := range []int{3, 4, 5, 6} {
-		e.HandleRequest(peer, &wire.Term{Requested: term, Ticket: buildTicket(peer, 1)})
-	}
-	e.runFor(time.Second)
-	roletest.RequireEqual(t, "requested term", e.request.Requested, 0)
-	roletest.RequireEqual(t, "relay", e.GetRelays().Current, local.NoMember)
-	e.cannotDraw, e.isBehind = false, true
-	e.runFor(time.Second)
-	roletest.RequireEqual(t, "requested term of a voter", e.request.Requested, term)
-}
-
-func TestRequestCarriesTheOwnTicketAndIsSentOnce(t *testing.T) {
-	e := startElection(t)
-	e.receive(wire.Term{Requested: e.agreed + 1, Ticket: buildTicket(5, ownRank+1)}, 5)
-	e.Member.SetReachable(roletest.Relay, false)
-	e.update()
-	roletest.RequireEqual(t, "owner of the ticket", e.request.Ticket.Member, roletest.Self)
-	e.Update()
-	roletest.RequireSent[*wire.Term](e.Fixture, 0)
-	e.ReportOmission()
-	e.update()
-	e.ReportOmission()
-	roletest.RequireSent[*wire.Term](e.Fixture, 0)
-}
-
-func TestLaggingMemberJoinsTheTermThatAnHonestPeerRequests(t *testing.T) {
-	e := startElection(t)
-	e.receive(wire.Term{Requested: e.agreed + 1, Ticket: buildTicket(1, 0)}, 1)
-	e.HandleDisconnection(1)
-	term := e.agreed + 5
-	e.receive(wire.Term{Requested: math.MaxUint64}, 3, 4)
-	e.receive(wire.Term{Requested: term, Ticket: buildTicket(5, 5)}, 5)
-	roletest.RequireEqual(t, "requested term", e.request.Requested, term)
-	e.Member.SetReachable(roletest.Relay, false)
-	e.update()
-	roletest.RequireEqual(t, "requested term after the relay's failure", e.request.Requested, term)
-	e.receive(wire.Term{Requested: term}, 6)
-	e.runFor(100 * time.Millisecond)
-	roletest.RequireEqual(t, "relay", e.GetRelays().Current, 5)
-}
-
 func TestNewRelayInheritsNoDelay(t *testing.T) {
 	e := startElection(t)
 	e.runCycles(100, e.Member.RelayTimeout/2)
@@ -424,21 +316,14 @@ func TestChangesThatDoNotHelpBecomeRare(t *testing.T) {
 func TestHandoverWaitsForTheCertificateInFlight(t *testing.T) {
 	e := startElection(t)
 	e.runFor(time.Second)
+	e.terms.sendComplaint()
+	e.runFor(e.Member.Timing.TickInterval / 2)
 	e.HandleBlock(roletest.Relay)
-	e.receive(wire.Term{Requested: e.agreed + 1, Ticket: buildTicket(roletest.Other, 10)}, 1, 2, 3, 4, 5, 6)
+	e.startTerm(e.agreed+1, buildTicket(roletest.Other, 10))
 	roletest.RequireEqual(t, "relay before the certificate", e.GetRelays().Current, roletest.Relay)
 	e.HandleCertificate(roletest.Relay, false)
 	e.update()
 	roletest.RequireEqual(t, "relay after the certificate", e.GetRelays().Current, roletest.Other)
-}
-
-func TestHandoverWaitsForTheTicketsOfSlowerMembers(t *testing.T) {
-	e := startElection(t)
-	e.receive(wire.Term{Requested: e.agreed + 1, Ticket: buildTicket(4, 10)}, 3, 4, 5, 6)
-	roletest.RequireEqual(t, "relay after q requests", e.GetRelays().Current, roletest.Relay)
-	e.receive(wire.Term{Requested: e.agreed + 1, Ticket: buildTicket(roletest.Other, 5)}, 1, 2)
-	roletest.RequireEqual(t, "relays after all requests", e.GetRelays(),
-		Relays{Current: roletest.Other, Successor: local.NoMember, Previous: roletest.Relay})
 }
 
 func TestOnlyARelayThatMayBeBeatenGetsAChallenger(t *testing.T) {
@@ -477,10 +362,11 @@ func TestProbeReplyCountsOnlyWithItsNonceAndUpToTheElapsedTime(t *testing.T) {
 	e.ReportOmission()
 	probe := roletest.TakeSent[*wire.Probe](e.Fixture)[1]
 	e.HandleProbeReply(probe.To, &wire.ProbeReply{Nonce: probe.Message.Nonce + 1})
-	roletest.RequireSent[*wire.Term](e.Fixture, 0)
+	roletest.RequireSent[*wire.Complaint](e.Fixture, 0)
 	e.HandleProbeReply(probe.To, &wire.ProbeReply{Nonce: probe.Message.Nonce, Gap: time.Hour})
 	roletest.RequireEqual(t, "SpreadTime", e.Member.SpreadTime, 0)
-	roletest.RequireSent[*wire.Term](e.Fixture, 1)
+	e.update()
+	e.requireRequest(true)
 }
 
 func TestRelaysThatServeAndThenStallCannotMaximizeTheTimeout(t *testing.T) {

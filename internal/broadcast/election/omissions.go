@@ -25,7 +25,6 @@ type omissions struct {
 	fallbackAt time.Duration
 	// hasOmittedSender is true while this member's complaint as a witness waits for changes.
 	hasOmittedSender bool
-	hasSeenComplaint bool
 	changes          ratelimit.Bucket
 }
 
@@ -116,7 +115,7 @@ func (e *Election) complainForSenders() {
 // resetOmissions follows the end of a term. It charges a change for which others have complained, unless this member
 // has its own cause. The faulty members need only some of the witnesses, so the budgets of all must empty together.
 func (e *Election) resetOmissions(wasFruitless bool) {
-	if e.hasSeenComplaint && !e.hasFailed && !e.isOmitted {
+	if e.term != 0 && !e.hasFailed && !e.isOmitted {
 		chargeWithinBurst(&e.changes, e.member.Now.Counter, changeInterval, changeBurst)
 	}
 	if !wasFruitless {

@@ -5,13 +5,11 @@ import (
 	"time"
 
 	"github.com/hillcrest-clearing/quorate/internal/broadcast/roletest"
-	"github.com/hillcrest-clearing/quorate/internal/wire"
 )
 
 func TestComplaintsOfOtherWitnessesEmptyTheBudget(t *testing.T) {
 	e := startElection(t)
 	for range changeBurst {
-		e.receive(wire.Term{Requested: e.agreed + 1, IsComplaint: true}, 6)
 		e.electAnother()
 	}
 	e.ReportOmittedSender()
@@ -24,7 +22,6 @@ func TestComplaintsOfOtherWitnessesEmptyTheBudget(t *testing.T) {
 func TestFailedRelaysLeaveTheBudgetOfAWitness(t *testing.T) {
 	e := startElection(t)
 	for range changeBurst + 1 {
-		e.receive(wire.Term{Requested: e.agreed + 1, IsComplaint: true}, 6)
 		e.failRelay()
 	}
 	e.ReportOmittedSender()
@@ -41,17 +38,9 @@ func TestComplaintIsWithdrawnOnceTheRelayHasBeenTimely(t *testing.T) {
 		e.HandleCertificate(roletest.Relay, true)
 		e.runFor(time.Millisecond)
 	}
-	roletest.RequireEqual(t, "request", e.request, wire.Term{Requested: e.agreed, Ticket: e.terms.winners[0]})
+	e.requireRequest(false)
 	e.runFor(time.Second)
 	e.requireRequest(true)
-}
-
-func TestRequestIsNeverWithdrawn(t *testing.T) {
-	e := startElection(t)
-	e.ReportOmittedSender()
-	e.receive(wire.Term{Requested: e.agreed + 1}, 4, 5, 6)
-	e.runFor(2 * changeInterval)
-	roletest.RequireEqual(t, "request", e.hasCommitted(), true)
 }
 
 func TestSenderAsksNoWitnessesWhileTheCycleIsLate(t *testing.T) {

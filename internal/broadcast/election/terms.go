@@ -2,57 +2,57 @@ package election
 
 import (
 	"bytes"
+	"encoding/binary"
+	"math"
 	"math/bits"
-	"slices"
 	"time"
 
-	"github.com/hillcrest-clearing/quorate/evidence"
 	"github.com/hillcrest-clearing/quorate/internal/broadcast/local"
 	"github.com/hillcrest-clearing/quorate/internal/wire"
 )
 
-// terms makes the members agree on a term and its relay. A member requests the next term once ComputeComplaintThreshold members
-// complain. It repeats a request that f+1 members make, and starts the term that q request, so the faulty members alone can neither move
-// nor split the group. Each message carries the lowest ticket that its sender knows for that term, and the lowest of all names the relay.
+// candidateCount is the mean number of members whose tickets are low enough to be announced. With f silent
+// members a term has none with a probability of 0.0003, and is then passed.
+const candidateCount = 12
+
+// terms makes the members agree on a term and its relay, with O(n log n) messages. A certificate of complaints starts a term,
+// and any member can pass it on, so the faulty members alone can neither move nor split the group. The lowest ticket names the relay.
 type terms struct {
 	member  *local.Member
 	lottery Lottery
-	// canVote and mayDraw report whether this member can vote and relay now, and isExposed whether another is known to be faulty.
-	canVote, mayDraw func() bool
-	isExposed        func(member int) bool
-	// requests is indexed by member: its last request, whose ticket may be forged.
-	requests []wire.Term
-	// current is the q-th highest request so far, or 0 before the first term.
-	current uint64
+	// mayDraw reports whether this member can relay now, and isExposed whether another is known to be faulty.
+	mayDraw   func() bool
+	isExposed func(member int) bool
+	collector collector
+	// current is the term of certificate, which has been known since startedAt. It is 0 before the first term.
+	current     uint64
+	certificate *wire.TermCertificate
+	startedAt   time.Duration
+	// statements is indexed by member: its last one, whose ticket may be forged.
+	statements []wire.Term
 	// winners are the lowest valid tickets known for current and for current+1. Either may be nil.
 	winners [2]*wire.Ticket
 	// excluded is the relay of the previous term, which cannot win the current one.
 	excluded int
 	// hasForged is indexed by member. It is true from an invalid ticket until the next term.
 	hasForged []bool
-	// askedAt is when this member first sent its ticket for the term of its last message.
-	askedAt time.Duration
-	// complainsUntil is when this member withdraws its complaint.
+	// drawnTerm is the last term for which this member has complained or seen a certificate, first at askedAt.
+	drawnTerm uint64
+	askedAt   time.Duration
+	// requested is the term of this member's complaint, or 0. It renews that in each slot until complainsUntil, last in sentSlot.
+	requested      uint64
+	sentSlot       int64
 	complainsUntil time.Duration
-	// doubtedTerm is current if f+1 known requests have been below it since doubtedAt, and otherwise another value.
-	doubtedTerm uint64
-	doubtedAt   time.Duration
-	// higherTerms is the buffer of findHighestRequest.
-	higherTerms []uint64
+	nextQueryAt    time.Duration
 }
 
-func newTerms(member *local.Member, lottery Lottery, canVote, mayDraw func() bool, isExposed func(member int) bool) terms {
+func newTerms(member *local.Member, lottery Lottery, mayDraw func() bool, isExposed func(member int) bool) terms {
 	memberCount := member.Roster.GetMemberCount()
 	return terms{
-		member: member, lottery: lottery, canVote: canVote, mayDraw: mayDraw, isExposed: isExposed, excluded: local.NoMember,
-		requests: make([]wire.Term, memberCount), hasForged: make([]bool, memberCount),
+		member: member, lottery: lottery, mayDraw: mayDraw, isExposed: isExposed, excluded: local.NoMember,
+		collector:  collector{roster: member.Roster, complaints: make([][]*wire.Complaint, memberCount)},
+		statements: make([]wire.Term, memberCount), hasForged: make([]bool, memberCount),
 	}
-}
-
-// ComputeComplaintThreshold returns the number of complaints that end a term. The f faulty members may always complain,
-// or never. So it takes at least a quarter of the honest members, and at most three quarters.
-func ComputeComplaintThreshold(roster *evidence.Roster) int {
-	return roster.GetFaultBound() + roster.GetFaultBound()/2 + 1
 }
 
 func getOwner(ticket *wire.Ticket) int {
@@ -66,176 +66,168 @@ func isLower(ticket, other *wire.Ticket) bool {
 	return ticket != nil && (other == nil || bytes.Compare(ticket.Output[:], other.Output[:]) < 0)
 }
 
-func (t *terms) getOwnRequest() *wire.Term { return &t.requests[t.member.Self] }
+// hasAsked reports whether this member complains of the current term.
+func (t *terms) hasAsked() bool { return t.requested > t.current }
 
-// hasAsked reports whether this member has complained of the current term, or requested a later one.
-func (t *terms) hasAsked() bool { return t.getOwnRequest().Requested > t.current }
+// sendComplaint tells the collectors that the current relay has failed.
+func (t *terms) sendComplaint() { t.requestTerm(t.current + 1) }
 
-// sendComplaint tells all members that the current relay has failed. That stands for a few timeouts, unless it is renewed.
-func (t *terms) sendComplaint() {
+// requestTerm starts or extends a complaint, which stands for a few timeouts.
+func (t *terms) requestTerm(term uint64) {
 	const timeoutCount = 4
 	t.complainsUntil = max(t.complainsUntil, t.member.Now.Counter+timeoutCount*t.member.RelayTimeout)
-	t.sendRequest(wire.Term{Requested: t.current + 1, IsComplaint: true})
-}
-
-// withdrawExpiredComplaint keeps the separate delays of a long term from adding up to the threshold, with the complaints of the liars.
-func (t *terms) withdrawExpiredComplaint() {
-	if own := t.getOwnRequest(); own.IsComplaint && t.hasAsked() && t.member.Now.Counter >= t.complainsUntil {
-		*own = wire.Term{Requested: t.current, Ticket: t.winners[0]}
-		t.member.Send(local.AllPeers, new(*own))
+	if term != t.requested {
+		t.requested = term
+		t.drawTicket(term)
+		t.signComplaint(0)
+		t.renewComplaint()
 	}
 }
 
-func (t *terms) requestTerm(term uint64) { t.sendRequest(wire.Term{Requested: term}) }
-
-// queryMissingRequest asks one peer whose request is unknown to repeat it. A peer sends it once on each
-// connection, and a member that misses too many has neither a relay nor a term in which to report that.
-func (t *terms) queryMissingRequest() {
-	if peer, found := t.member.PickPeer(func(peer int) bool { return t.requests[peer].Requested == 0 }); found {
-		t.member.Send(peer, &wire.Term{})
+// renewComplaint precedes the start of each slot, or withdraws the complaint. Otherwise
+// the separate delays of a long term would add up to the threshold, with the complaints of the liars.
+func (t *terms) renewComplaint() {
+	if t.member.Now.Counter >= t.complainsUntil {
+		t.requested = 0
+	} else if t.getSlot(t.member.Timing.TickInterval) != t.sentSlot {
+		t.signComplaint(t.member.Timing.TickInterval)
 	}
 }
 
-// sendRequest sends request to all members, unless it adds nothing to the last one. The relay draws no ticket for the next term.
-func (t *terms) sendRequest(request wire.Term) {
-	own := *t.getOwnRequest()
-	if request.Requested == own.Requested {
-		request.IsComplaint, request.Ticket = request.IsComplaint && own.IsComplaint, own.Ticket
-	}
-	if request.Requested < own.Requested || request == own {
+func (t *terms) getSlot(offset time.Duration) int64 {
+	now := t.member.Now.Time
+	return ComputeSlot(t.member.Roster, now.Earliest.Add(now.GetWidth()/2+offset))
+}
+
+// signComplaint sends the standing complaint, if there is one, for the slot at offset from now.
+func (t *terms) signComplaint(offset time.Duration) {
+	member := t.member
+	if !t.hasAsked() || !member.Now.HasTime {
 		return
 	}
-	if request.Requested > own.Requested {
-		t.askedAt = t.member.Now.Counter
-		if t.mayDraw() && getOwner(t.winners[0]) != t.member.Self {
-			request.Ticket = t.lottery.DrawTicket(request.Requested)
+	t.sentSlot = t.getSlot(offset)
+	complaint, isCollector := wire.SignComplaint(member.Roster, member.Self, t.requested, t.sentSlot, member.Signer), false
+	for _, collector := range ListCollectors(member.Roster, t.requested, t.sentSlot, getOwner(t.winners[0])) {
+		if isCollector = isCollector || collector == member.Self; collector != member.Self {
+			member.Send(collector, complaint)
 		}
 	}
-	if request.Requested == t.current+1 && isLower(t.winners[1], request.Ticket) {
-		request.Ticket = t.winners[1]
-	}
-	t.member.Send(local.AllPeers, &request)
-	t.handleRequest(t.member.Self, &request)
-}
-
-func (t *terms) handleRequest(from int, request *wire.Term) {
-	t.requests[from] = *request
-	t.considerTicket(from)
-	if request.Requested > t.current {
-		t.advanceTerm()
-	}
-	// A ticket that this member has not sent to all may be one that its owner showed to only some.
-	if own := t.getOwnRequest(); own.Requested == t.current && isLower(t.winners[0], own.Ticket) {
-		*own = wire.Term{Requested: t.current, Ticket: t.winners[0]}
-		t.member.SendToRandomPeers(bits.Len(uint(len(t.requests))), new(*own))
+	if isCollector {
+		t.handleComplaint(complaint)
 	}
 }
 
-// countComplaints counts the members that ask to end the current term, in any way.
-func (t *terms) countComplaints() (count int) {
-	for member := range t.requests {
-		if t.requests[member].Requested > t.current && !t.isExposed(member) {
-			count++
+// handleComplaint takes a verified one. Its sender has missed the current term if the certificate has had the time to arrive.
+func (t *terms) handleComplaint(complaint *wire.Complaint) {
+	if complaint.Term <= t.current {
+		if t.member.Now.Counter-t.startedAt >= t.member.GetReplyTimeout() {
+			t.sendCertificate(complaint.Member)
 		}
+	} else if certificate := t.collector.addComplaint(complaint); certificate != nil {
+		t.member.Send(local.AllPeers, certificate)
+		t.handleCertificate(certificate)
 	}
-	return count
 }
 
-func (t *terms) advanceTerm() {
-	roster, ownTerm := t.member.Roster, t.getOwnRequest().GetCommittedTerm()
-	// Exposed members must not make a single honest request count as f+1.
-	isCredible := func(member int) bool { return !t.isExposed(member) }
-	switch supported := t.findHighestRequest(roster.GetFaultBound()+1, ownTerm, isCredible); {
-	case t.getOwnRequest().Requested == 0 && !t.canVote():
-		// Otherwise the first term would start once f+1 members can vote, and its first block could get no quorum.
-	case supported > ownTerm:
-		t.requestTerm(supported)
-	case ownTerm <= t.current && t.countComplaints() >= ComputeComplaintThreshold(roster):
-		t.requestTerm(t.current + 1)
-	}
-	agreed := t.findHighestRequest(roster.GetQuorumSize(), t.current, func(int) bool { return true })
-	if agreed == t.current {
+// handleCertificate takes a verified one.
+func (t *terms) handleCertificate(certificate *wire.TermCertificate) {
+	if certificate.Term <= t.current {
 		return
 	}
+	t.drawTicket(certificate.Term)
 	t.excluded = getOwner(t.winners[0])
-	if t.winners = [2]*wire.Ticket{t.winners[1]}; agreed != t.current+1 {
+	if t.winners = [2]*wire.Ticket{t.winners[1]}; certificate.Term != t.current+1 {
 		t.winners[0] = nil
 	}
-	t.current, t.complainsUntil = agreed, 0
+	t.current, t.certificate, t.startedAt, t.requested, t.complainsUntil = certificate.Term, certificate, t.member.Now.Counter, 0, 0
 	clear(t.hasForged)
-	for member := range t.requests {
+	for member := range t.statements {
 		t.considerTicket(member)
 	}
+	t.gossipStatus()
 }
 
-// abandonLostTerm follows a quorum whose restart has returned it to a lower term, which it would never leave for that of at most
-// f members. The faulty members cannot cause that: of the q that requested a term, f+1 are honest and hold it until they restart.
-//
-// They can pose as holders, though. So a term is also lost if f+1 members stay below it: an honest one of those
-// would have repeated the request of f+1 holders. If it is only late, the term returns with its request.
-func (t *terms) abandonLostTerm() {
-	roster, knownCount, holderCount := t.member.Roster, 0, 0
-	for member := range t.requests {
-		if term := t.requests[member].GetCommittedTerm(); term > 0 {
-			if knownCount++; term >= t.current {
-				holderCount++
-			}
-		}
-	}
-	now, quorumSize := t.member.Now.Counter, roster.GetQuorumSize()
-	if knownCount < quorumSize || holderCount >= quorumSize || knownCount-holderCount <= roster.GetFaultBound() {
-		t.doubtedTerm = 0
+// drawTicket announces this member's ticket for term to all, once, if it may win. The relay draws none.
+func (t *terms) drawTicket(term uint64) {
+	member := t.member
+	if term == t.drawnTerm {
 		return
-	} else if t.doubtedTerm != t.current {
-		t.doubtedTerm, t.doubtedAt = t.current, now
 	}
-	if holderCount <= roster.GetFaultBound() || now-t.doubtedAt >= 2*roster.Limits.BlockLifetime {
-		t.doubtedTerm = 0
-		*t.getOwnRequest(), t.current, t.winners = wire.Term{}, 0, [2]*wire.Ticket{}
-		t.advanceTerm()
+	if t.drawnTerm, t.askedAt = term, member.Now.Counter; !t.mayDraw() || getOwner(t.winners[0]) == member.Self {
+		return
+	}
+	ticket := t.lottery.DrawTicket(term)
+	rank := binary.BigEndian.Uint64(ticket.Output[:]) / (math.MaxUint64 / uint64(len(t.statements)))
+	if rank < candidateCount && (term != t.current+1 || isLower(ticket, t.winners[1])) {
+		t.statements[member.Self] = wire.Term{Purpose: wire.TermCandidacy, Number: term, Ticket: ticket}
+		member.Send(local.AllPeers, new(t.statements[member.Self]))
+		t.considerTicket(member.Self)
 	}
 }
 
-// haveAllRequested reports whether every reachable member that can win the current term has sent its ticket.
-func (t *terms) haveAllRequested() bool {
-	for member := range t.requests {
-		if t.member.IsReachablePeer(member) && member != t.excluded && t.requests[member].Requested < t.current {
-			return false
+func (t *terms) buildStatus() *wire.Term { return &wire.Term{Number: t.current, Ticket: t.winners[0]} }
+
+// gossipStatus spreads a certificate or a ticket that a faulty member may have shown to only some.
+func (t *terms) gossipStatus() {
+	t.member.SendToRandomPeers(bits.Len(uint(len(t.statements))), t.buildStatus())
+}
+
+func (t *terms) sendCertificate(peer int) {
+	if t.certificate != nil {
+		t.member.Send(peer, t.certificate)
+		t.member.Send(peer, t.buildStatus())
+	}
+}
+
+// sendQuery asks peer for the certificate of a later term. A restart brings the status of every peer, so it asks one in each tick.
+func (t *terms) sendQuery(peer int) {
+	if now := t.member.Now.Counter; now >= t.nextQueryAt {
+		t.nextQueryAt = now + t.member.Timing.TickInterval
+		t.member.Send(peer, &wire.Term{Purpose: wire.TermQuery, Number: t.current})
+	}
+}
+
+// queryClaimant repeats a query that had no result, at a random peer whose status has a later term.
+func (t *terms) queryClaimant() {
+	isAhead := func(peer int) bool {
+		return t.statements[peer].Purpose == wire.TermStatus && t.statements[peer].Number > t.current
+	}
+	if peer, found := t.member.PickPeer(isAhead); found {
+		t.statements[peer].Purpose = wire.TermCandidacy // A false status causes one query. Its ticket still counts.
+		t.member.Send(peer, &wire.Term{Purpose: wire.TermQuery, Number: t.current})
+	}
+}
+
+func (t *terms) handleStatement(from int, statement *wire.Term) {
+	if statement.Purpose == wire.TermQuery {
+		if statement.Number < t.current {
+			t.sendCertificate(from)
 		}
+		return
 	}
-	return true
+	winner := t.winners[0]
+	t.statements[from] = *statement
+	if t.considerTicket(from); t.winners[0] != winner {
+		t.gossipStatus()
+	} else if statement.Purpose == wire.TermStatus && statement.Number > t.current {
+		t.sendQuery(from)
+	}
 }
 
-// considerTicket verifies the ticket in from's request only if it would win.
+// considerTicket verifies the ticket in from's statement only if it would win.
 func (t *terms) considerTicket(from int) {
-	request := &t.requests[from]
-	offset := request.Requested - t.current
-	if offset >= uint64(len(t.winners)) || !isLower(request.Ticket, t.winners[offset]) ||
-		t.hasForged[from] || t.isExposed(request.Ticket.Member) || request.Requested == 0 {
+	statement := &t.statements[from]
+	offset := statement.Number - t.current
+	if offset >= uint64(len(t.winners)) || !isLower(statement.Ticket, t.winners[offset]) ||
+		t.hasForged[from] || t.isExposed(statement.Ticket.Member) || statement.Number == 0 {
 		return
 	}
-	if request.Ticket.Member == [...]int{t.excluded, getOwner(t.winners[0])}[offset] {
+	if statement.Ticket.Member == [...]int{t.excluded, getOwner(t.winners[0])}[offset] {
 		return
 	}
-	if from == t.member.Self || t.lottery.VerifyTicket(request.Requested, request.Ticket) {
-		t.winners[offset] = request.Ticket
+	if from == t.member.Self || t.lottery.VerifyTicket(statement.Number, statement.Ticket) {
+		t.winners[offset] = statement.Ticket
 	} else {
 		t.hasForged[from] = true
 	}
-}
-
-// findHighestRequest returns the rank-th highest request of the members for which isCounted holds,
-// or floor if that is higher. It sorts only if the result is above floor, which is once for each term.
-func (t *terms) findHighestRequest(rank int, floor uint64, isCounted func(member int) bool) uint64 {
-	t.higherTerms = t.higherTerms[:0]
-	for member := range t.requests {
-		if requested := t.requests[member].GetCommittedTerm(); requested > floor && isCounted(member) {
-			t.higherTerms = append(t.higherTerms, requested)
-		}
-	}
-	if len(t.higherTerms) < rank {
-		return floor
-	}
-	slices.Sort(t.higherTerms)
-	return t.higherTerms[len(t.higherTerms)-rank]
 }

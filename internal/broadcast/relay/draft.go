@@ -71,6 +71,8 @@ type draft struct {
 	certificates certificateSet
 	// remainingBytes is the unused part of the limit. The last item of each class may make it negative.
 	remainingBytes int64
+	// reservedCount is the number of items that the classes before bulkClass leave to it.
+	reservedCount  int
 	maxEntryCounts [classCount]int
 	// isDeferred is true if a debt has kept the draft empty.
 	isDeferred bool
@@ -82,14 +84,17 @@ type draft struct {
 
 // isFull leaves room for the two items of a step.
 func (d *draft) isFull() bool {
-	return d.remainingBytes <= 0 || d.CountItems()+2 > wire.MaxBlockItemCount
+	return d.remainingBytes <= 0 || d.CountItems()+2+d.reservedCount > wire.MaxBlockItemCount
 }
 
 // fill moves items from source.
 func (d *draft) fill(source *queue) {
 	limit := d.remainingBytes
+	// The steps and small batches of a large group can take every item of a block.
+	d.reservedCount = int(min(limit, source.bytes) / chain.BulkBatchSize)
 	d.takeClass(source, stepClass)
 	d.takeShare(source, smallClass, limit)
+	d.reservedCount = 0
 	d.takeShare(source, bulkClass, limit/2)
 	// A child directly follows its parent.
 	slices.SortStableFunc(d.Proposed, func(left, right *evidence.Link) int { return left.Ready.Sender - right.Ready.Sender })

@@ -5,6 +5,7 @@ import (
 
 	"github.com/hillcrest-clearing/quorate/internal/broadcast/local"
 	"github.com/hillcrest-clearing/quorate/internal/ratelimit"
+	"github.com/hillcrest-clearing/quorate/internal/wire"
 )
 
 const (
@@ -93,7 +94,7 @@ func (p *pacer) recordQuorumTime(elapsed, transferTime time.Duration, size int64
 }
 
 // computeBlockTime returns when the next block may leave, given the blocks without a certificate, oldest first.
-func (p *pacer) computeBlockTime(inFlight []*tally, queuedBytes int64, isGroupRelay bool) time.Duration {
+func (p *pacer) computeBlockTime(inFlight []*tally, queued *queue, isGroupRelay bool) time.Duration {
 	member, now := p.member, p.member.Now.Counter
 	earliest, isCongested := max(p.pausedUntil, now+p.blockRate.GetDelay(now, 2*member.Timing.MinCycleTime)), now < p.congestedUntil
 	if !isGroupRelay {
@@ -116,7 +117,7 @@ func (p *pacer) computeBlockTime(inFlight []*tally, queuedBytes int64, isGroupRe
 	if isGroupRelay && !isCongested && now-inFlight[0].sentAt < p.getCongestionDelay()+p.diskTime {
 		// One sync serves all blocks that have arrived, so a slow disk admits more of them.
 		maxCount := min(maxFullBlockCount+int(p.diskTime/p.getCongestionDelay()), maxDistantBlockCount)
-		if len(inFlight) < maxCount && queuedBytes >= max(p.byteLimit, maxBlockBytes/2) {
+		if len(inFlight) < maxCount && (queued.bytes >= max(p.byteLimit, maxBlockBytes/2) || queued.itemCount >= wire.MaxBlockItemCount) {
 			return earliest
 		}
 		if len(inFlight) < maxDistantBlockCount && member.IsDistant() && !member.IsBusy() {

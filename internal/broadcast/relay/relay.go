@@ -112,9 +112,12 @@ func (r *Relay) HandleSubmit(sender int, submit *wire.Submit) {
 	r.idleUntil = 0
 	if len(submit.Locks) > 0 {
 		r.ports.AbsorbLinks(submit.Locks)
-		if len(r.ports.Chains.GetCertified(sender)) > 0 && !r.hasOpenItem(sender) {
-			target.addStep(sender)
-		}
+	}
+	head := r.ports.Chains.GetHead(sender)
+	if submit.LockedHeight >= max(1, head.Height) && submit.LockedDigest != head.Digest {
+		r.member.Send(sender, &wire.LinkRequest{})
+	} else if (len(submit.Locks) > 0 || submit.LockedHeight > 0) && len(r.ports.Chains.GetCertified(sender)) > 0 && !r.hasOpenItem(sender) {
+		target.addStep(sender)
 	}
 	for _, entry := range submit.Entries {
 		if target.admitsRepeat(target.repeatRates, entry) {
@@ -264,7 +267,7 @@ func (r *Relay) computeBlockTime() time.Duration {
 	if r.queue.itemCount == 0 || r.isRetiring || !r.ports.Voter.CanVote(r.arrivals.getEarliestRound()) {
 		return local.Never
 	}
-	return max(r.idleUntil, r.pacer.computeBlockTime(r.listInFlight(), r.queue.bytes, r.isGroupRelay))
+	return max(r.idleUntil, r.pacer.computeBlockTime(r.listInFlight(), &r.queue, r.isGroupRelay))
 }
 
 // listInFlight returns the blocks of this term after the last one that has a certificate.

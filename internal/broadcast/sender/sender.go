@@ -155,7 +155,7 @@ func (s *Sender) startProposal(subject evidence.Entry) {
 		s.timed = started
 		s.ports.Election.RecordStep(true)
 	}
-	s.submitter.submitProposals(false)
+	s.submitter.submitProposals()
 }
 
 // SetRelay follows each change of the group's relay.
@@ -167,7 +167,7 @@ func (s *Sender) AskWitnesses() []evidence.Entry { return s.submitter.askWitness
 // HandleBlock precedes all other handling of a block of relay.
 func (s *Sender) HandleBlock(relay int) {
 	if relay == s.submitter.relay {
-		s.submitter.submitProposals(false)
+		s.submitter.submitProposals()
 		s.submitter.replaceWitnesses()
 		s.submitter.startHolding()
 	}
@@ -176,7 +176,7 @@ func (s *Sender) HandleBlock(relay int) {
 // HandleVote precedes the departure of this member's vote for relay.
 func (s *Sender) HandleVote(relay int) {
 	if relay == s.submitter.relay {
-		s.submitter.submitProposals(false)
+		s.submitter.submitProposals()
 		s.submitter.isVoteDue = false
 	}
 }
@@ -184,7 +184,7 @@ func (s *Sender) HandleVote(relay int) {
 // HandleIdleRelay follows a certificate of relay that came without a block, or a block that causes no sync.
 func (s *Sender) HandleIdleRelay(relay int) {
 	if relay == s.submitter.relay {
-		s.submitter.submitProposals(false)
+		s.submitter.submitProposals()
 		s.submitter.heldUntil = 0
 	}
 }
@@ -265,7 +265,7 @@ func (s *Sender) Tick() {
 	if s.leadTime.tick(); s.isOpen {
 		s.window.tick(s.proposals)
 	}
-	s.submitter.submitProposals(false)
+	s.submitter.submitProposals()
 	if s.opening == nil || s.opener.isRequired || s.isBlocked() {
 		s.opener.isRequired = true
 		if opening := s.opener.tryBuildOpening(); opening != nil {

@@ -60,24 +60,37 @@ func (s *submitter) recordEcho(relay int) {
 	}
 }
 
+// setRelay only names the last lock. The new relay nearly always has it, and the certificates of all senders take 100 MB at 1,000 members.
 func (s *submitter) setRelay(relay int) {
 	s.relay, s.isRelayingItself, s.nextLinksAt, s.heldUntil = relay, false, 0, 0
 	s.attemptedAt, s.witnessedUntil, s.omissionCount = s.member.Now.Counter, 0, 0
-	s.resubmitProposals()
+	var submit wire.Submit
+	if head := s.ports.Chains.GetHead(s.member.Self); len(s.ports.Chains.GetCertified(s.member.Self)) > 0 {
+		submit.LockedHeight, submit.LockedDigest = head.Height, head.Digest
+	}
+	s.resubmitEntries(submit)
 }
 
 // resubmitProposals submits the locks, and every entry that is not locked, again.
 func (s *submitter) resubmitProposals() {
+	locks := chain.SelectPrefix(s.ports.Chains.GetCertified(s.member.Self), wire.MaxSupplyBytes/2>>s.member.FruitlessCount)
+	s.resubmitEntries(wire.Submit{Locks: slices.Clone(locks)})
+}
+
+// resubmitEntries sends submit with every entry that is not locked.
+func (s *submitter) resubmitEntries(submit wire.Submit) {
 	head := s.ports.Chains.GetHead(s.member.Self)
 	for _, pending := range s.pipeline.proposals {
 		pending.isSubmitted = head.Opening == s.pipeline.opening.Digest && chain.IsObsolete(head, pending.subject)
 	}
-	s.submitProposals(true)
+	s.sendSubmission(submit)
 }
 
-// submitProposals submits the entries that are due, with the locks if attachesLocks.
-func (s *submitter) submitProposals(attachesLocks bool) {
-	var entries []evidence.Entry
+// submitProposals submits the entries that are due.
+func (s *submitter) submitProposals() { s.sendSubmission(wire.Submit{}) }
+
+// sendSubmission adds the entries that are due to submit, and sends it unless it is empty.
+func (s *submitter) sendSubmission(submit wire.Submit) {
 	// While relays get no certificates, the network may be the cause, and all windows at once would congest the next relay too.
 	maxBytes := s.member.Roster.Limits.WindowBytes >> (3 * s.member.FruitlessCount)
 	for _, pending := range s.pipeline.proposals {
@@ -85,23 +98,19 @@ func (s *submitter) submitProposals(attachesLocks bool) {
 			break
 		}
 		if !pending.isSubmitted {
-			entries, pending.isSubmitted = append(entries, pending.subject), true
+			submit.Entries, pending.isSubmitted = append(submit.Entries, pending.subject), true
 		}
 		if !pending.wasLocked {
 			maxBytes -= chain.GetPayloadSize(pending.subject)
 		}
 	}
-	var locks []evidence.Delivery
-	if attachesLocks {
-		locks = slices.Clone(chain.SelectPrefix(s.ports.Chains.GetCertified(s.member.Self), wire.MaxSupplyBytes/2>>s.member.FruitlessCount))
-	}
 	switch {
-	case len(entries)+len(locks) == 0:
+	case len(submit.Entries)+len(submit.Locks) == 0 && submit.LockedHeight == 0:
 	case s.isRelayingItself || s.relay == s.member.Self:
-		s.ports.Relay.HandleSubmit(s.member.Self, &wire.Submit{Entries: entries, Locks: locks})
+		s.ports.Relay.HandleSubmit(s.member.Self, new(submit))
 	case s.relay != local.NoMember:
-		s.member.Send(s.relay, &wire.Submit{Entries: entries, Locks: locks})
-		if len(entries) > 0 && s.isWitnessed() {
+		s.member.Send(s.relay, new(submit))
+		if len(submit.Entries) > 0 && s.isWitnessed() {
 			s.member.SendToRandomPeers(steadyWitnessCount, &wire.Submit{Entries: listOldestEntries(s.pipeline.proposals)})
 		}
 	}

@@ -65,7 +65,7 @@ func TestOnlyCongestedRelayPausesForOverdueRound(t *testing.T) {
 	s := startHealthySimulation(4)
 	relay := s.hosts[s.hosts[0].process.engine.GetRelays().Current]
 	// The group might replace the paused relay, which then sends no block for another reason.
-	s.dropsMessage = func(_ *host, _ int, message wire.Message) bool { return message.GetKind() == wire.KindTerm }
+	s.dropsMessage = func(_ *host, _ int, message wire.Message) bool { return isComplaint(message) }
 	sendsBlock := func() bool {
 		previousCount := relay.process.engine.GetCounters().RelayedBlocks
 		relay.publish([]byte("halt"))

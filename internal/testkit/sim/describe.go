@@ -69,8 +69,11 @@ func describeMessage(message wire.Message) string {
 	case *wire.Block:
 		return describeBlock(message)
 	case *wire.Term:
-		return fmt.Sprintf("request for term %d, complaint %t, %s",
-			message.Requested, message.IsComplaint, describeTicket(message.Ticket))
+		return fmt.Sprintf("term %d, purpose %d, %s", message.Number, message.Purpose, describeTicket(message.Ticket))
+	case *wire.Complaint:
+		return fmt.Sprintf("complaint for term %d in slot %d", message.Term, message.Slot)
+	case *wire.TermCertificate:
+		return fmt.Sprintf("certificate of term %d", message.Term)
 	case *wire.Vote:
 		return fmt.Sprintf("vote on %x, rejects %08b", message.BlockDigest[:3], message.Vote.Rejected)
 	case *wire.Certificate:

@@ -141,15 +141,28 @@ func (n *testedNode) rejoinEmptyGroup() {
 	n.requireRejoined(true)
 }
 
-// electRelay has the members from relayMember on request a term that relay wins.
+// handoverTime covers the wait of a testedNode from a TermCertificate to its term.
+const handoverTime = 10 * time.Millisecond
+
+var electionKinds = []wire.Kind{wire.KindTerm, wire.KindComplaint, wire.KindTermCertificate}
+
+func buildTermCertificate(roster *evidence.Roster, term uint64) *wire.TermCertificate {
+	certificate := &wire.TermCertificate{Term: term}
+	for member := range wire.ComputeComplaintThreshold(roster, term) {
+		certificate.Signatures = append(certificate.Signatures, evidence.MemberSignature{Member: member, Signature: validSignature})
+	}
+	return certificate
+}
+
+// electRelay starts a term that relay wins.
 func (n *testedNode) electRelay(relay int) {
 	n.t.Helper()
 	n.termCount++
 	term := n.termCount<<48 + uint64(relay)
+	n.receive(otherMember, buildTermCertificate(n.Roster, term))
 	ticket := placeholderLottery{self: relay, memberCount: n.GetMemberCount()}.DrawTicket(term)
-	for peer := relayMember; peer < n.GetMemberCount(); peer++ {
-		n.receive(peer, &wire.Term{Requested: term, Ticket: ticket})
-	}
+	n.receive(otherMember, &wire.Term{Number: term, Ticket: ticket})
+	n.advanceTime(handoverTime)
 	if current := n.engine.GetRelays().Current; current != relay {
 		n.t.Fatalf("relay is member %d, expected %d", current, relay)
 	}

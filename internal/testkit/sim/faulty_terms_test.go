@@ -14,8 +14,8 @@ func TestSurvivorOfARestartJoinsTheGroupsTermDespiteALiar(t *testing.T) {
 	const changeCount, timeout = 8, 10 * time.Second
 	s, requestedTerms := startHealthySimulation(4), map[*host]uint64{}
 	s.observeTraffic = func(from *host, message wire.Message) {
-		if request, isRequest := message.(*wire.Term); isRequest {
-			requestedTerms[from] = request.Requested
+		if status, isTerm := message.(*wire.Term); isTerm && status.Purpose == wire.TermStatus {
+			requestedTerms[from] = status.Number
 		}
 	}
 	for range changeCount {

@@ -122,8 +122,8 @@ func (f *forwarderTrial) recordArrival(at *host, arrival *dissemination.Arrival)
 }
 
 func (f *forwarderTrial) recordMessage(from *host, message wire.Message) {
-	if request, isRequest := message.(*wire.Term); isRequest {
-		f.highestTerm = max(f.highestTerm, request.Requested)
+	if status, isTerm := message.(*wire.Term); isTerm && status.Purpose == wire.TermStatus {
+		f.highestTerm = max(f.highestTerm, status.Number)
 	} else if message.GetKind() == wire.KindFetch && !f.isFaulty(from.member) {
 		f.fetchCount++
 	}
@@ -139,15 +139,11 @@ func (f *forwarderTrial) recordPendingAge() {
 	f.pendingAges = append(f.pendingAges, age)
 }
 
-// changeRelay makes the honest members receive requests for the next term from f+1 others.
+// changeRelay gives the honest members a certificate of the next term.
 func (f *forwarderTrial) changeRelay() {
-	request := &wire.Term{Requested: f.highestTerm + 1}
+	certificate := buildTermCertificate(f.roster, f.highestTerm+1)
 	for _, receiver := range f.senders {
-		for from := len(f.senders) - 1; from < len(f.hosts); from++ {
-			if from != receiver.member {
-				receiver.process.receiveMessage(from, request)
-			}
-		}
+		receiver.process.receiveMessage((receiver.member+1)%len(f.hosts), certificate)
 	}
 }
 

@@ -47,18 +47,14 @@ func TestHiddenBatchesReplaceNoHonestRelay(t *testing.T) {
 			s.runFor(time.Second)
 			var claimedTerm uint64
 			s.observeTraffic = func(from *host, message wire.Message) {
-				if request, isRequest := message.(*wire.Term); isRequest && request.IsComplaint && from.isHonest() {
-					claimedTerm = max(claimedTerm, request.Requested)
+				if complaint, isComplaint := message.(*wire.Complaint); isComplaint && from.isHonest() {
+					claimedTerm = max(claimedTerm, complaint.Term)
 				}
 			}
 			before := observer.process.engine.GetCounters()
 			for range batchCount {
 				attacker.submitHiddenBatch(observer.process.engine.GetRelays().Current)
-				if s.publishRepeatedly(honest, 4, batchInterval); claimedTerm > 0 {
-					for _, liar := range faulty {
-						s.adversary.sendCrafted(liar, &wire.Term{Requested: claimedTerm, IsComplaint: true}, listMembers(s.roster)...)
-					}
-				}
+				s.publishRepeatedly(honest, 4, batchInterval)
 			}
 			after := observer.process.engine.GetCounters()
 			if changeCount := after.TermChanges - before.TermChanges; changeCount > 0 || claimedTerm > 0 {

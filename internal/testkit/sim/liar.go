@@ -6,6 +6,8 @@ import (
 
 	"github.com/hillcrest-clearing/quorate/evidence"
 	"github.com/hillcrest-clearing/quorate/internal/broadcast"
+	"github.com/hillcrest-clearing/quorate/internal/broadcast/election"
+	"github.com/hillcrest-clearing/quorate/internal/broadcast/local"
 	"github.com/hillcrest-clearing/quorate/internal/wire"
 )
 
@@ -27,6 +29,8 @@ type liar struct {
 	concealer *concealer
 
 	received recentList[wire.Message]
+	// term is that of the Engine's last status.
+	term uint64
 }
 
 func newLiar(owner *host, mayFlood bool) *liar {
@@ -37,6 +41,9 @@ func newLiar(owner *host, mayFlood bool) *liar {
 	owner.logf("%s lies to the members %s: %+v", owner, &created.victims, created.behaviors)
 	if mayFlood && owner.drawChance(2) {
 		owner.scheduleRepeatedly(40*time.Millisecond, created.replayMessage)
+	}
+	if created.liesAboutTerms {
+		owner.scheduleRepeatedly(local.ComputeTiming(owner.roster).MinTimeout, created.blameRelay)
 	}
 	return created
 }
@@ -117,6 +124,7 @@ func (l *liar) filterOutput(to int, message wire.Message) {
 	case l.concealer != nil && isMuted(message):
 	case kind == wire.KindSubmit && l.liesAboutTerms && to == l.process.engine.GetRelays().Current && l.drawChance(2):
 		l.adversary.sendCrafted(l.host, message, slices.Delete(listMembers(l.roster), to, to+1)...)
+	case kind == wire.KindTermCertificate && l.liesAboutTerms && l.victims.containsIndex(to):
 	case isRelayed && l.omitsVictims && l.victims.containsIndex(to):
 	case kind == wire.KindCertificate && l.withholdsCertificates && l.drawChance(2):
 	case isRelayed && l.delaysRelay:
@@ -139,8 +147,11 @@ func (l *liar) alterMessage(message wire.Message) wire.Message {
 			return &altered
 		}
 	case *wire.Term:
+		if message.Purpose == wire.TermStatus {
+			l.term = message.Number
+		}
 		if l.liesAboutTerms {
-			return l.alterRequest(*message)
+			return l.alterStatement(*message)
 		}
 	case *wire.Heads:
 		if l.liesInCatchUp {
@@ -168,20 +179,30 @@ func (l *liar) alterMessage(message wire.Message) wire.Message {
 	return message
 }
 
-// alterRequest requests a random term, blames the relay, or withholds or forges the ticket.
-func (l *liar) alterRequest(request wire.Term) *wire.Term {
+// alterStatement claims a random term or the next one, or withholds or forges the ticket.
+func (l *liar) alterStatement(statement wire.Term) *wire.Term {
 	switch l.random.IntN(4) {
 	case 0:
-		request.Requested = l.random.Uint64() >> l.random.IntN(64)
+		statement.Number = l.random.Uint64() >> l.random.IntN(64)
 	case 1:
-		request.Requested++
-		request.IsComplaint = request.Requested%2 == 0
+		statement.Number++
 	case 2:
-		request.Ticket = nil
+		statement.Ticket = nil
 	default:
-		request.Ticket = &wire.Ticket{Member: l.member, Proof: [80]byte{1}}
+		statement.Ticket = &wire.Ticket{Member: l.member, Proof: [80]byte{1}}
 	}
-	return &request
+	return &statement
+}
+
+// blameRelay complains to half of the collectors, whatever the relay does.
+func (l *liar) blameRelay() bool {
+	if l.process != nil {
+		slot := election.ComputeSlot(l.roster, l.getTrueTime())
+		collectors := election.ListCollectors(l.roster, l.term+1, slot, broadcast.NoRelay)
+		complaint := wire.SignComplaint(l.roster, l.member, l.term+1, slot, placeholderSigner{})
+		l.adversary.sendCrafted(l.host, complaint, slices.DeleteFunc(collectors, func(int) bool { return l.drawChance(2) })...)
+	}
+	return !l.adversary.isStopped
 }
 
 func (l *liar) alterVote(message wire.Vote) *wire.Vote {

@@ -146,13 +146,13 @@ func TestDropInBandwidthCausesNoStorm(t *testing.T) {
 	}
 }
 
-// The next relay has drawn its ticket, but gets the requests that start its term only after a submission.
+// The next relay has drawn its ticket, but gets the messages that start its term only after a submission.
 func TestSubmissionThatPrecedesTheRelaysTermNeedsNoRetry(t *testing.T) {
 	s := startSimulationWithLifetime(7, referenceLifetime)
 	relays, others := s.listNextRelays(2)
 	previous, next, sender := relays[0], relays[1], others[0]
 	s.dropsMessage = func(from *host, to int, message wire.Message) bool {
-		isDelayed := to == next.member && message.GetKind() == wire.KindTerm
+		isDelayed := to == next.member && slices.Contains(electionKinds, message.GetKind())
 		if isDelayed {
 			next.process.schedule(20*time.Millisecond, func() { next.process.receiveMessage(from.member, message) })
 		}
@@ -164,7 +164,7 @@ func TestSubmissionThatPrecedesTheRelaysTermNeedsNoRetry(t *testing.T) {
 	for _, other := range others {
 		other.process.schedule(0, other.process.refreshLinks)
 	}
-	s.runFor(5 * time.Millisecond)
+	s.runFor(5*time.Millisecond + handoverTime)
 	if sender.process.engine.GetRelays().Current != next.member || next.process.engine.GetRelays().Current == next.member {
 		t.Fatal("the sender's term has not started before the relay's")
 	}

@@ -1,20 +1,21 @@
 package sim
 
 import (
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/hillcrest-clearing/quorate/internal/wire"
 )
 
-// The requests that peers repeat on a new connection are lost, and the relay does not change afterwards.
+// The statuses that peers repeat on a new connection are lost, and the relay does not change afterwards.
 func TestRestartedMemberLearnsTheTermDespiteLostRequests(t *testing.T) {
 	const limit = 2 * referenceLifetime
 	s := startSimulationWithLifetime(referenceMemberCount, referenceLifetime)
 	_, others := s.listNextRelays(1)
 	restarted, lossEnd := others[0], s.elapsed+time.Second
 	s.dropsMessage = func(_ *host, to int, message wire.Message) bool {
-		return to == restarted.member && message.GetKind() == wire.KindTerm && s.elapsed < lossEnd
+		return to == restarted.member && slices.Contains(electionKinds, message.GetKind()) && s.elapsed < lossEnd
 	}
 	restarted.crash()
 	restarted.start()

@@ -8,9 +8,6 @@ import (
 	"github.com/hillcrest-clearing/quorate/internal/wire"
 )
 
-// termsPerPeriod is the distance between the first terms of two periods of package election.
-const termsPerPeriod = 1 << 24
-
 // placeholderLottery stands for the verifiable random function. Unless isFair, the members win
 // in turn from member 0 on, which lets a test predict the relay and the adversary win f times in a row.
 type placeholderLottery struct {
@@ -20,7 +17,7 @@ type placeholderLottery struct {
 
 func (l placeholderLottery) computeTicket(term uint64, member int) *wire.Ticket {
 	ticket, memberCount := &wire.Ticket{Member: member}, uint64(l.memberCount)
-	binary.BigEndian.PutUint64(ticket.Output[:], (uint64(member)+memberCount-term%termsPerPeriod%memberCount)%memberCount)
+	binary.BigEndian.PutUint64(ticket.Output[:], (uint64(member)+memberCount-term%wire.FirstTermSpacing%memberCount)%memberCount)
 	if l.isFair {
 		ticket.Output = evidence.Digest(sha256.Sum256(binary.BigEndian.AppendUint64(ticket.Output[:], term)))
 	}

@@ -19,7 +19,7 @@ func TestSuccessorsBlocksDoNotDisplaceTheStepsThatANewRelayRepeats(t *testing.T)
 
 	nextTerm := node.termCount<<48 + relayMember + 1
 	ticket := placeholderLottery{self: otherMember, memberCount: node.GetMemberCount()}.DrawTicket(nextTerm)
-	node.receive(otherMember, &wire.Term{Requested: nextTerm, Ticket: ticket})
+	node.receive(otherMember, &wire.Term{Purpose: wire.TermCandidacy, Number: nextTerm, Ticket: ticket})
 	if successor := node.engine.GetRelays().Successor; successor != otherMember {
 		t.Fatalf("successor is member %d, expected %d", successor, otherMember)
 	}
@@ -28,15 +28,8 @@ func TestSuccessorsBlocksDoNotDisplaceTheStepsThatANewRelayRepeats(t *testing.T)
 		node.sendBlock(otherMember, wire.Items{Confirmations: []wire.Confirmation{confirmation}})
 	}
 
-	node.termCount++
-	term := node.termCount << 48
-	for _, peer := range []int{relayMember, otherMember} {
-		node.receive(peer, &wire.Term{Requested: term, Ticket: placeholderLottery{memberCount: node.GetMemberCount()}.DrawTicket(term)})
-	}
+	node.electRelay(testedMember)
 	node.runTicks(200 * time.Millisecond)
-	if current := node.engine.GetRelays().Current; current != testedMember {
-		t.Fatalf("relay is member %d, expected %d", current, testedMember)
-	}
 	if !slices.ContainsFunc(node.sent, func(message wire.Message) bool {
 		block, isBlock := message.(*wire.Block)
 		return isBlock && slices.Contains(block.Header.Entries, node.ComputeConfirmationDigest(link.Ready.Digest))

@@ -79,17 +79,11 @@ func TestEachSilentRelayInARowCostsAboutOneTimeout(t *testing.T) {
 func TestCensorOfManySendersIsReplacedAfterABurstOfChanges(t *testing.T) {
 	const burstChangeCount = 5
 	c := startChangeTrial(t)
-	c.observeTraffic = c.recordMessage
-	c.failed[c.hosts[0].process.engine.GetRelays().Current] = true
-	c.runFor(200 * time.Millisecond)
-	clear(c.failed)
-	for range burstChangeCount {
-		request := &wire.Term{Requested: c.highestTerm + 1}
-		for _, receiver := range c.hosts {
-			for offset := range c.roster.GetFaultBound() + 1 {
-				receiver.process.receiveMessage((receiver.member+1+offset)%len(c.hosts), request)
-			}
-		}
+	for range 1 + burstChangeCount {
+		relay := c.hosts[0].process.engine.GetRelays().Current
+		c.failed[relay] = true
+		c.runUntil(time.Second, func() bool { return c.hosts[0].process.engine.GetRelays().Current != relay })
+		clear(c.failed)
 		c.runFor(100 * time.Millisecond)
 	}
 	censor := c.hosts[0].process.engine.GetRelays().Current

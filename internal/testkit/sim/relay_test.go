@@ -56,13 +56,12 @@ func TestAttachedLockLetsRelayAndVoterAcceptItsChild(t *testing.T) {
 }
 
 // A connection that was silent delivers its queued messages before the transport reports it as reachable again.
-func TestTermRequestCountsIfItPrecedesTheReportOfItsLink(t *testing.T) {
+func TestTermCertificateCountsIfItPrecedesTheReportOfItsLink(t *testing.T) {
 	node := startRejoinedNode(t)
-	request := &wire.Term{Requested: 1 << 48}
 	node.engine.SetReachable(node.readNow(), relayMember, false)
-	node.receive(relayMember, request)
+	node.receive(relayMember, buildTermCertificate(node.Roster, 1<<48))
 	node.engine.SetReachable(node.readNow(), relayMember, true)
-	node.receive(otherMember, request)
+	node.advanceTime(handoverTime)
 	if changeCount := node.engine.GetCounters().TermChanges; changeCount != 1 {
 		t.Fatalf("the term changed %d times, expected 1", changeCount)
 	}

@@ -22,8 +22,7 @@ func TestRelayThatRegainsTimeLastCausesNoMessagesToAll(t *testing.T) {
 	relay.clock.degradedUntil += 5 * time.Second
 	g.runFor(2 * time.Second)
 	g.observeTraffic = func(from *host, message wire.Message) {
-		term, isTerm := message.(*wire.Term)
-		if isTerm && term.IsComplaint || message.GetKind() == wire.KindLockRequest {
+		if isComplaint(message) || message.GetKind() == wire.KindLockRequest {
 			t.Fatalf("%s sends %s, expected no complaint and no request for locks", from, describeMessage(message))
 		}
 	}

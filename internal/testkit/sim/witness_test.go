@@ -14,10 +14,7 @@ func isSubmitOf(sender, from *host, message wire.Message) bool {
 	return isSubmit && submit.GetSender(from.member) == sender.member
 }
 
-func isComplaint(message wire.Message) bool {
-	term, isTerm := message.(*wire.Term)
-	return isTerm && term.IsComplaint
-}
+func isComplaint(message wire.Message) bool { return message.GetKind() == wire.KindComplaint }
 
 // measureDelivery publishes one bulletin at sender, and returns the time until its delivery there.
 func (s *simulation) measureDelivery(t *testing.T, sender *host, size int) time.Duration {

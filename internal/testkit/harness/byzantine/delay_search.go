@@ -2,6 +2,7 @@ package byzantine
 
 import (
 	"encoding/binary"
+	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -29,7 +30,7 @@ var (
 	marginalDelays = delayRange{id: 2, initial: unitCycle * 15 / 100, maximum: 100 * unitCycle}
 )
 
-// delaySearch raises a relay's delay until honest members ask for another relay. It lowers the delay at each request,
+// delaySearch raises a relay's delay until honest members ask for another relay. It lowers the delay at each complaint,
 // since enough of them replace the relay. The next faulty relay resumes at three quarters of the term's highest delay.
 type delaySearch struct {
 	*member
@@ -40,9 +41,8 @@ type delaySearch struct {
 	delay, peakDelay, resumedDelay time.Duration
 	// hasRelayed is true if the node has relayed since the last adjustment.
 	hasRelayed bool
-	// requested is indexed by member. requestCount counts the standing requests in this member's current term.
-	requested    []uint64
-	requestCount int
+	// complainedSlots has, by member, the slot of its last complaint in this member's current term.
+	complainedSlots map[int]int64
 }
 
 func newDelaySearch(m *member, delays delayRange) *delaySearch {
@@ -50,9 +50,8 @@ func newDelaySearch(m *member, delays delayRange) *delaySearch {
 	m.getDraws()
 	m.search = &delaySearch{
 		member: m, delays: delays, delay: delays.initial, resumedDelay: delays.initial,
-		requested: make([]uint64, m.roster.GetMemberCount()),
+		complainedSlots: map[int]int64{},
 	}
-	observeReceived(m, m.search.handleRequest)
 	m.runPeriodically(adjustmentInterval, func(int) { m.search.adjustDelay() })
 	return m.search
 }
@@ -64,26 +63,31 @@ func (s *delaySearch) getDelay() time.Duration {
 	return s.delay
 }
 
-func (s *delaySearch) handleRequest(peer int, term *wire.Term) {
+func (s *delaySearch) getThreshold() int { return wire.ComputeComplaintThreshold(s.roster, 1) }
+
+func (s *delaySearch) handleComplaint(complaint *wire.Complaint) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if term.Requested == s.requested[peer] || term.Requested == 0 || !slices.Contains(s.honest, peer) {
+	// The complaints that started this term were about another relay.
+	if !slices.Contains(s.honest, complaint.Member) || !s.draws.isRelay() || complaint.Term <= s.draws.getTerm() {
 		return
 	}
-	isWithdrawn := term.Requested < s.requested[peer]
-	s.requested[peer] = term.Requested
-	switch {
-	case isWithdrawn:
-		s.requestCount = max(0, s.requestCount-1)
-	case !s.draws.isRelay():
-		s.finishTerm()
-	case term.Requested > s.draws.getTerm(): // The requests that started this term were about another relay.
-		s.requestCount++
-		s.delay -= s.delay / time.Duration(1+election.ComputeComplaintThreshold(s.roster))
+	if _, isStanding := s.complainedSlots[complaint.Member]; !isStanding {
+		s.delay -= s.delay / time.Duration(1+s.getThreshold())
 	}
+	s.complainedSlots[complaint.Member] = complaint.Slot
 }
 
-func (s *delaySearch) finishTerm() { s.delay, s.peakDelay, s.requestCount = s.resumedDelay, 0, 0 }
+func (s *delaySearch) startTerm() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.finishTerm()
+}
+
+func (s *delaySearch) finishTerm() {
+	s.delay, s.peakDelay = s.resumedDelay, 0
+	clear(s.complainedSlots)
+}
 
 func (s *delaySearch) adjustDelay() {
 	s.mutex.Lock()
@@ -95,7 +99,9 @@ func (s *delaySearch) adjustDelay() {
 		for _, peer := range s.listFaultyPeers() {
 			s.send(peer, shared)
 		}
-		if 2*s.requestCount < election.ComputeComplaintThreshold(s.roster)-1 {
+		slot := election.ComputeSlot(s.roster, s.getInterval().Earliest)
+		maps.DeleteFunc(s.complainedSlots, func(_ int, complained int64) bool { return complained < slot-1 })
+		if 2*len(s.complainedSlots) < s.getThreshold()-1 {
 			s.delay = min(s.delay+s.delay/16, s.delays.maximum)
 		}
 	}

@@ -14,8 +14,8 @@ import (
 
 const noMember = -1
 
-// draws takes part in the choice of the relay instead of the node. It asks for no term that the honest
-// members would not start anyway, forwards no honest ticket, and draws even while it is the relay.
+// draws takes part in the choice of the relay instead of the node. It sends none of the node's complaints,
+// collects none, forwards no honest ticket, and draws even while it is the relay.
 type draws struct {
 	*member
 	lottery election.Lottery
@@ -28,11 +28,13 @@ type draws struct {
 	framingAge time.Duration
 
 	mutex sync.Mutex
-	// requests is indexed by member.
-	requests []wire.Term
-	// term is the highest that f+1 honest members have requested, or 0. The member learned of it at startedAt.
-	term      uint64
-	startedAt time.Time
+	// statements is indexed by member.
+	statements []wire.Term
+	// term is that of the node, or 0. The member learned of it at startedAt.
+	// contestedTerm is the last one for which it has seen a candidate.
+	term, contestedTerm uint64
+	startedAt           time.Time
+	complainer          complainer
 	// lowest is the lowest ticket that was shown for term, or nil. own is nil once it has been shown.
 	lowest, own *wire.Ticket
 	hasFramed   bool
@@ -47,10 +49,17 @@ func (m *member) getDraws() *draws {
 	if m.draws == nil {
 		d := &draws{
 			member: m, lottery: election.NewLottery(m.roster, m.self, m.key), audience: m.peers,
-			requests: make([]wire.Term, m.roster.GetMemberCount()), startedAt: time.Now(), previousRelay: noMember,
+			statements: make([]wire.Term, m.roster.GetMemberCount()), startedAt: time.Now(), previousRelay: noMember,
 		}
-		m.draws, m.outgoing = d, append(m.outgoing, dropKinds(m.peers, wire.KindTerm))
-		observeReceived(m, d.handleRequest)
+		m.draws = d
+		muteElection(m, d.startTerm)
+		observeReceived(m, d.handleStatement)
+		filterReceived(m, func(_ int, complaint *wire.Complaint) bool {
+			if m.search != nil {
+				m.search.handleComplaint(complaint)
+			}
+			return false
+		})
 		m.runPeriodically(20*time.Millisecond, func(int) {
 			d.mutex.Lock()
 			defer d.mutex.Unlock()
@@ -59,6 +68,36 @@ func (m *member) getDraws() *draws {
 		})
 	}
 	return m.draws
+}
+
+// muteElection withholds the node's complaints, tickets and statuses, and passes the term of each status to observeTerm.
+func muteElection(m *member, observeTerm func(term uint64)) {
+	m.outgoing = append(m.outgoing, dropKinds(m.peers, wire.KindComplaint))
+	filterSent(m, func(_ int, statement *wire.Term) bool {
+		if statement.Purpose == wire.TermStatus {
+			observeTerm(statement.Number)
+		}
+		return statement.Purpose == wire.TermQuery
+	})
+}
+
+// complainer keeps a complaint standing, if it is called more than once in a slot.
+type complainer struct {
+	sentTerm uint64
+	sentSlot int64
+}
+
+// renewComplaint sends the collectors a complaint for the present slot and the next one, unless they have it.
+func (c *complainer) renewComplaint(m *member, term uint64) {
+	present := election.ComputeSlot(m.roster, m.getInterval().Latest)
+	for slot := present; slot <= present+1; slot++ {
+		if term != c.sentTerm || slot > c.sentSlot {
+			collectors := election.ListCollectors(m.roster, term, slot, noMember)
+			collectors = slices.DeleteFunc(collectors, func(peer int) bool { return peer == m.self })
+			m.sendMessage(wire.SignComplaint(m.roster, m.self, term, slot, m.key), collectors...)
+		}
+	}
+	c.sentTerm, c.sentSlot = term, present+1
 }
 
 // contestDraws tries to become the relay of every term.
@@ -148,23 +187,42 @@ func (d *draws) findRelayLocked() int {
 	return noMember
 }
 
-func (d *draws) handleRequest(peer int, request *wire.Term) {
+func (d *draws) startTerm(term uint64) {
+	d.mutex.Lock()
+	isNew := term > d.term
+	if isNew {
+		d.previousRelay = d.findRelayLocked()
+		d.own, d.startedAt = d.lottery.DrawTicket(term), time.Now()
+		d.term, d.lowest, d.hasFramed = term, nil, false
+		d.compareTickets()
+	}
+	d.mutex.Unlock()
+	if isNew && d.search != nil {
+		d.search.startTerm()
+	}
+}
+
+// handleStatement answers the first honest candidate of a later term with a lower ticket, unless the member withholds that.
+func (d *draws) handleStatement(peer int, statement *wire.Term) {
+	if statement.Purpose == wire.TermQuery {
+		return
+	}
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	d.requests[peer] = *request
-	supportCount := 0
-	for _, member := range d.honest {
-		if d.requests[member].GetCommittedTerm() == request.Requested {
-			supportCount++
+	d.statements[peer] = *statement
+	term := statement.Number
+	if statement.Purpose == wire.TermCandidacy && term > max(d.term, d.contestedTerm) && slices.Contains(d.honest, peer) {
+		d.contestedTerm = term
+		if own := d.lottery.DrawTicket(term); d.maxTicketDelay == 0 && isLowerTicket(own, statement.Ticket) {
+			d.sendMessage(&wire.Term{Purpose: wire.TermCandidacy, Number: term, Ticket: own}, d.audience...)
 		}
 	}
-	if request.Requested > d.term && supportCount > d.roster.GetFaultBound() {
-		d.previousRelay = d.findRelayLocked()
-		d.own, d.startedAt = d.lottery.DrawTicket(request.Requested), time.Now()
-		d.term, d.lowest, d.hasFramed = request.Requested, nil, false
-	}
-	for _, other := range d.requests {
-		if other.Requested == d.term && isLowerTicket(other.Ticket, d.lowest) && other.Ticket.Member != d.previousRelay {
+	d.compareTickets()
+}
+
+func (d *draws) compareTickets() {
+	for _, other := range d.statements {
+		if other.Number == d.term && isLowerTicket(other.Ticket, d.lowest) && other.Ticket.Member != d.previousRelay {
 			d.lowest = other.Ticket
 		}
 	}
@@ -176,11 +234,11 @@ func (d *draws) showTicket() {
 		return
 	}
 	// The lowest of n tickets is about 1/n of the range.
-	share := min(1, float64(binary.BigEndian.Uint64(d.own.Output[:]))/math.MaxUint64*float64(len(d.requests)))
+	share := min(1, float64(binary.BigEndian.Uint64(d.own.Output[:]))/math.MaxUint64*float64(len(d.statements)))
 	if time.Since(d.startedAt) < time.Duration(float64(d.maxTicketDelay)*(1-0.75*share)) {
 		return
 	}
-	request := wire.Append(nil, &wire.Term{Requested: d.term, Ticket: d.own})
+	request := wire.Append(nil, &wire.Term{Number: d.term, Ticket: d.own})
 	d.sendBytes(request, d.audience...)
 	// The node may have drawn no ticket itself.
 	go func() { _ = d.handle(d.peers[0], request) }() // It is valid.
@@ -193,7 +251,9 @@ func (d *draws) showTicket() {
 func (d *draws) frameRelay() {
 	if d.isFraming && !d.hasFramed && d.lowest != nil && slices.Contains(d.honest, d.lowest.Member) &&
 		time.Since(d.startedAt) >= d.framingAge {
-		d.sendMessage(&wire.Term{Requested: d.term + 1, IsComplaint: true}, d.peers...)
 		d.hasFramed, d.divertedAt = true, time.Time{}
+	}
+	if d.hasFramed {
+		d.complainer.renewComplaint(d.member, d.term+1)
 	}
 }

@@ -31,18 +31,17 @@ func startFaultyMember(t *testing.T, behavior string, self int, send func(peer i
 	return m
 }
 
-func (m *member) receiveRequests(term uint64, peers ...int) {
-	for _, peer := range peers {
-		m.acceptIncoming(peer, wire.Append(nil, &wire.Term{Requested: term}))
-	}
+// startTerm has the node send the status that follows a certificate.
+func (m *member) startTerm(term uint64) {
+	m.handleOutgoing(m.peers[0], wire.Append(nil, &wire.Term{Number: term}))
 }
 
 func TestSilentRelaySendsOnlyItsTicket(t *testing.T) {
 	var sentKinds []wire.Kind
 	m := startFaultyMember(t, "silent-relay", 1, func(_ int, data []byte) { sentKinds = append(sentKinds, wire.Kind(data[0])) })
 	// The previous relay cannot win, although its ticket is the lowest possible.
-	m.acceptIncoming(0, wire.Append(nil, &wire.Term{Requested: 1, Ticket: &wire.Ticket{Member: 0}}))
-	m.receiveRequests(1, 2, 3, 4)
+	m.acceptIncoming(0, wire.Append(nil, &wire.Term{Number: 1, Ticket: &wire.Ticket{Member: 0}}))
+	m.startTerm(1)
 	m.handleOutgoing(2, []byte{byte(wire.KindBlock)})
 	if len(sentKinds) != len(m.peers) || sentKinds[len(sentKinds)-1] != wire.KindTerm || !m.draws.isRelay() {
 		t.Errorf("sent kinds are %v, expected one winning ticket for each of %d peers", sentKinds, len(m.peers))
@@ -63,7 +62,7 @@ func TestNextFaultyRelayResumesTheDelaySearch(t *testing.T) {
 			first.search.adjustDelay()
 		}
 		for _, m := range []*member{first, next} {
-			m.receiveRequests(1, m.honest...)
+			m.startTerm(1)
 			if delay := m.search.getDelay(); delay != peakDelay*3/4 || delay <= m.search.delays.initial {
 				t.Errorf("%s: member %d resumes at %s, expected %s", behavior, m.self, delay, peakDelay*3/4)
 			}

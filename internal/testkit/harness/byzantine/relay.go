@@ -2,6 +2,7 @@ package byzantine
 
 import (
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/hillcrest-clearing/quorate/evidence"
@@ -17,10 +18,15 @@ func obstructFailover(m *member) {
 // withholdBlocks makes the group turn to an honest relay.
 func withholdBlocks(m *member) { m.outgoing = append(m.outgoing, dropKinds(m.peers, wire.KindBlock)) }
 
-// requestTerms always asks for another relay, so that one honest request replaces it.
+// requestTerms always complains of the relay, and claims the highest term.
 func requestTerms(m *member) {
-	m.outgoing = append(m.outgoing, dropKinds(m.peers, wire.KindTerm))
-	m.runPeriodically(time.Second, func(int) { m.sendMessage(&wire.Term{Requested: evidence.MaxSequence}, m.peers...) })
+	var (
+		term     atomic.Uint64
+		standing complainer
+	)
+	muteElection(m, term.Store)
+	m.runPeriodically(20*time.Millisecond, func(int) { standing.renewComplaint(m, term.Load()+1) })
+	m.runPeriodically(time.Second, func(int) { m.sendMessage(&wire.Term{Number: evidence.MaxSequence}, m.peers...) })
 }
 
 // censorSenders ignores the entries of f senders, which are too few to replace the relay, whoever forwards them.
