@@ -3,6 +3,7 @@ package wait
 
 import (
 	"context"
+	"math/rand/v2"
 	"time"
 )
 
@@ -12,8 +13,8 @@ func ForDuration(ctx context.Context, duration time.Duration) bool {
 	return ok
 }
 
-// periodOrigin differs between processes, so the nodes of one host wake at different times.
-var periodOrigin = time.Now()
+// periodOrigin is random, so the nodes of one host do their periodic work at different times, even if they start together.
+var periodOrigin = time.Now().Add(-rand.N(time.Minute))
 
 // ComputePeriodDelay returns the time in (0, period] until the next multiple of period in this process.
 // Periodic tasks whose periods divide each other then share a wake-up, which costs more than most of them.
