@@ -75,3 +75,7 @@ The intervals are half again as wide. Untested guess: with a round trip of 4 ms 
 **1,000 members,** at `37c4219`, one checked minute, **failed**. 99.9% were accepted, with no change of relay. Publishes took 818 / 2,010 ms at p50 / p99, and `/v1/time` was 280 ms wide in the median.
 A bulletin cost 34 messages, 1.0 MB and 53 ms of processor time. No record or time was wrong. But three members on one machine fell behind in the first 20 s, and had not caught up a minute after the load,
 so the latency to the slowest member is infinite. Their logs were not kept. The highest node had 342 MiB.
+
+## Third cluster
+
+Question: do a linear change of relay and the corrected catch-up let 1,000 members deliver beside 333 liars, and after a power loss? The floods and the backlog depend on real links and disks.
