@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 	"syscall"
 	"testing"
 	"time"
@@ -376,4 +377,52 @@ func TestRefusalsOfOneNodeDoNotEndTheCatchUpOfAVerifiedFeed(t *testing.T) {
 	refusing.startFault()
 	slow.startFault()
 	openGoFeed(t, client.SubscribeOptions{Roster: roster}, refusing.node, slow.node).checkRecords(t, expected...)
+}
+
+// Each stall doubles the faulty node's timeout. With constant turns, the honest node would have a seventeenth of the time.
+func TestStallingNodeLengthensTheTurnsOfAVerifiedFeed(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 4)
+	roster := parseRoster(t, c.rosterPath)
+	var expected []record
+	for range 32 {
+		expected = append(expected, c.nodes[0].publishBulletin(t, object{"body": strings.Repeat("x", 250<<10)}, http.StatusCreated))
+	}
+	var (
+		mutex       sync.Mutex
+		turnStart   time.Time
+		longestTurn time.Duration
+	)
+	handleFetch := func(isStalling bool) upstreamFault {
+		return func(_ *faultyUpstream, _ http.ResponseWriter, request *http.Request) bool {
+			if !strings.HasSuffix(request.URL.Path, "/links") || request.URL.Query().Get("stream") == "true" {
+				return false
+			}
+			mutex.Lock()
+			switch {
+			case isStalling:
+				turnStart = time.Time{}
+			case turnStart.IsZero():
+				turnStart = time.Now()
+			default:
+				longestTurn = max(longestTurn, time.Since(turnStart))
+			}
+			mutex.Unlock()
+			if isStalling {
+				<-request.Context().Done()
+			} else {
+				time.Sleep(roster.Roster.ComputeMaxLag() / 3)
+			}
+			return isStalling
+		}
+	}
+	stalling, honest := startFaultyUpstream(t, c.nodes[1], handleFetch(true)), startFaultyUpstream(t, c.nodes[2], handleFetch(false))
+	stalling.startFault()
+	honest.startFault()
+	openGoFeed(t, client.SubscribeOptions{Roster: roster}, stalling.node, honest.node).checkRecords(t, expected...)
+	mutex.Lock()
+	defer mutex.Unlock()
+	if maxLag := roster.Roster.ComputeMaxLag(); longestTurn <= maxLag {
+		t.Errorf("the honest node's longest turn is %s, expected more than %s", longestTurn, maxLag)
+	}
 }

@@ -176,10 +176,10 @@ func (f *verifiedFeed) checkPosition() error {
 	return nil
 }
 
-// followNode returns nil if the feed is not live after one maximal lag. A faulty node can send a little of everything, so the nodes
-// take turns during a catch-up.
+// followNode returns nil if the feed is not live after one turn. A faulty node can send a little of everything, so the nodes
+// take turns during a catch-up. A turn lasts as long as the longest timeout, or a node that stalls would have most of the time.
 func (f *verifiedFeed) followNode(ctx context.Context) error {
-	turnEnd := time.Now().Add(f.file.Roster.ComputeMaxLag())
+	turnEnd := time.Now().Add(f.file.Roster.ComputeMaxLag() << slices.Max(f.timeoutShifts))
 	for !f.proof.isValid() {
 		if time.Now().After(turnEnd) {
 			return nil
