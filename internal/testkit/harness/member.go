@@ -74,6 +74,8 @@ type member struct {
 	lacksHistory bool
 	// hasLostPower is true from a power loss until a start on a writable disk.
 	hasLostPower bool
+	// isStartingAfterPowerLoss is true from such a start until the node has answered. The disk can fill up meanwhile.
+	isStartingAfterPowerLoss atomic.Bool
 	// backup describes the last backup, and has At 0 until there is one.
 	backup history.Backup
 	// isLeftOut is true if the last restore of the group did not include the member.
@@ -200,6 +202,8 @@ func (m *member) startProcess(faults faultnode.Faults) error {
 		command.Arguments = append(command.Arguments, m.runner.restores.arguments...)
 	}
 	m.setCondition(history.KeyRetired, false)
+	m.stopTask(durabilityTask)
+	m.isStartingAfterPowerLoss.Store(m.hasLostPower)
 	if m.hasLostPower = m.hasLostPower && faults.IsDiskFull; m.hasLostPower {
 		m.setCondition(history.StartedReadOnly, true)
 	}
@@ -208,7 +212,10 @@ func (m *member) startProcess(faults faultnode.Faults) error {
 		return err
 	}
 	m.process.Store(started)
-	m.startTask(durabilityTask, m.observer.ReadConfirmedHeads)
+	m.startTask(durabilityTask, func(ctx context.Context) {
+		m.observer.ReadConfirmedHeads(ctx)
+		m.isStartingAfterPowerLoss.Store(false)
+	})
 	return nil
 }
 

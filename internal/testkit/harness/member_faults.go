@@ -201,6 +201,10 @@ func (m *member) convertFaults(faults scenario.Faults) faultnode.Faults {
 // injectFaults resumes the process, since a paused one reads no command.
 func (m *member) injectFaults(faults faultnode.Faults) {
 	if running := m.process.Load(); running != nil {
+		if faults.IsDiskFull && m.isStartingAfterPowerLoss.Load() {
+			m.hasLostPower = true
+			m.setCondition(history.StartedReadOnly, true)
+		}
 		m.setPaused(false)
 		running.SetFaults(faults)
 	}
