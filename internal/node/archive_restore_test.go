@@ -169,8 +169,34 @@ func (c *cluster) archiveLinksUpToARun(h *host, links []evidence.Delivery) {
 	for index := 20; index < len(links)-1; index++ {
 		links[index].Certificate = nil
 	}
-	c.archiveLinks(h, links)
+	c.archiveLinksAcrossRuns(h, links)
 	c.requireNoError(h.disk.Remove(listOldFiles(h, 29)[0]))
+}
+
+// archiveLinksAcrossRuns is archiveLinks with files of four links, which can end inside a run like those of the third release.
+func (c *cluster) archiveLinksAcrossRuns(h *host, links []evidence.Delivery) {
+	c.t.Helper()
+	c.archiveLinks(h, nil)
+	path := testArchiveDirectory + "/" + periodfile.NamePrefix + "1-0000000000000001"
+	files := periodfile.NewDirectory(disktest.Adapt(h.disk), path, h.settings.RosterFile, 1<<24)
+	c.requireNoError(files.Create())
+	for first := 0; first < len(links); first += 4 {
+		end := min(first+4, len(links))
+		plan := periodfile.Plan{
+			Span:      periodfile.Span{First: uint64(first), End: uint64(end)},
+			StartTime: links[first].Stamp.Latest, Ranges: make([]evidence.SequenceRange, len(c.hosts)),
+		}
+		plan.Ranges[0] = evidence.SequenceRange{First: uint64(max(first, 1)), Last: uint64(end - 1)}
+		for links[end-1].Certificate == nil {
+			end++
+		}
+		c.requireNoError(files.WriteFile(c.t.Context(), &plan, func(write func(evidence.Delivery) error) (err error) {
+			for _, link := range links[first:end] {
+				err = errors.Join(err, write(link))
+			}
+			return err
+		}))
+	}
 }
 
 func TestRestoredGroupContinuesFromAnArchiveThatEndsInsideARun(t *testing.T) {

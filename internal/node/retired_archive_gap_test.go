@@ -150,3 +150,39 @@ func TestRestoredGroupPassesImportedFilesThatEndInsideARun(t *testing.T) {
 		})
 	}
 }
+
+// The files lack an early one, so the node imports the others. They also lack the one in which a run ends, and have later ones.
+func TestImportKeepsARunThatABackupCompletesBetweenTwoFiles(t *testing.T) {
+	t.Parallel()
+	for _, hasBackup := range []bool{false, true} {
+		for _, isClosed := range []bool{false, true} {
+			t.Run(fmt.Sprint("backup ", hasBackup, ", closed ", isClosed), func(t *testing.T) {
+				t.Parallel()
+				c := newCluster(t, 4)
+				links, _ := c.buildLongChain(45)
+				archiving, archived := c.hosts[3], slices.Clone(links)
+				for index := 20; index < 29; index++ {
+					archived[index].Certificate = nil
+				}
+				c.archiveLinksAcrossRuns(archiving, archived)
+				var losses []evidence.SequenceRange
+				for _, path := range []string{listOldFiles(archiving, 8)[0], listOldFiles(archiving, 29)[0]} {
+					span, _ := parseSpan(path)
+					losses = append(losses, evidence.SequenceRange{First: span.First, Last: span.End - 1})
+					c.requireNoError(archiving.disk.Remove(path))
+				}
+				if hasBackup {
+					c.storeSkippedChain(c.hosts[2], links[losses[1].First:])
+					losses = losses[:1]
+				} else {
+					losses[1].First = 20
+				}
+				if isClosed {
+					c.closeFirstEpoch(links[44])
+				}
+				c.startRestoredNodes()
+				c.requireLosses(c.hosts, 44, losses...)
+			})
+		}
+	}
+}

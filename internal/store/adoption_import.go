@@ -6,8 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"maps"
-	"math"
 	"slices"
 
 	"github.com/hillcrest-clearing/quorate/evidence"
@@ -24,8 +22,8 @@ type fileImport struct {
 	links []evidence.Delivery
 	size  int
 	tips  []evidence.Head
-	// pending has the files that may have traced links above tips.
-	pending []*tracedFile
+	// queues has, by sender and in ascending order of height, the files that may have traced links above tips. It is nil at the end.
+	queues [][]*tracedFile
 }
 
 // importFiles commits the traced links above the heads, if a file has appeared since its last call.
@@ -44,8 +42,8 @@ func (d *adopter) importFiles(ctx context.Context) (hasAdvanced bool, err error)
 	}
 	heads := slices.Clone(d.store.GetHeads())
 	r := &fileImport{adopter: d, tips: slices.Clone(heads)}
-	r.pending, err = d.traceFiles(ctx, files)
-	for err == nil && len(r.pending) > 0 {
+	tracedFiles, err := d.traceFiles(ctx, files)
+	for r.queueFiles(tracedFiles); err == nil && r.queues != nil; {
 		err = r.importNextFile(ctx)
 	}
 	if err == nil { // A peer may have the rest of a run in which the files end.
@@ -111,33 +109,58 @@ func (d *adopter) listAllFiles() (all []periodfile.File, _ error) {
 	}
 }
 
-// importNextFile takes links from the first file that has the next traced link of a sender.
-// So a chain crosses a hole only if no file has its links.
-func (r *fileImport) importNextFile(ctx context.Context) error {
-	nextHeights := slices.Repeat([]uint64{math.MaxUint64}, len(r.tips))
-	var next *tracedFile
-	r.pending = slices.DeleteFunc(r.pending, func(file *tracedFile) bool {
-		maps.DeleteFunc(file.chains, func(sender int, chain *fileChain) bool {
-			return chain.tracedHeight <= max(chain.below.height, r.tips[sender].Height)
-		})
-		for sender, chain := range file.chains {
-			nextHeights[sender] = min(nextHeights[sender], max(chain.below.height, r.tips[sender].Height)+1)
+// queueFiles sets queues.
+func (r *fileImport) queueFiles(files []*tracedFile) {
+	r.queues = make([][]*tracedFile, len(r.tips))
+	for _, file := range files {
+		for sender := range file.chains {
+			r.queues[sender] = append(r.queues[sender], file)
 		}
-		return len(file.chains) == 0
-	})
-	lastHeights := map[int]uint64{}
-	for index := 0; index < len(r.pending) && len(lastHeights) == 0; index++ {
-		next = r.pending[index]
-		for sender, chain := range next.chains {
-			if chain.below.height < nextHeights[sender] {
-				lastHeights[sender] = chain.tracedHeight
+	}
+	for sender, queue := range r.queues {
+		slices.SortStableFunc(queue, func(left, right *tracedFile) int {
+			return cmp.Compare(left.chains[sender].below.height, right.chains[sender].below.height)
+		})
+	}
+}
+
+// findNextFile returns the height of each sender's next traced link, or 0, and the first file that has one of them, or nil.
+func (r *fileImport) findNextFile() (next *tracedFile, nextHeights []uint64) {
+	nextHeights = make([]uint64, len(r.tips))
+	for sender, tip := range r.tips {
+		for ; len(r.queues[sender]) > 0; r.queues[sender] = r.queues[sender][1:] {
+			file := r.queues[sender][0]
+			if chain := file.chains[sender]; chain != nil && chain.tracedHeight > max(chain.below.height, tip.Height) {
+				if nextHeights[sender] = max(chain.below.height, tip.Height) + 1; next == nil || file.First < next.First {
+					next = file
+				}
+				break
 			}
 		}
 	}
+	return next, nextHeights
+}
+
+// importNextFile takes links from the first file that has the next traced link of a sender.
+// So a chain crosses a hole only if no file has its links.
+func (r *fileImport) importNextFile(ctx context.Context) error {
+	next, nextHeights := r.findNextFile()
 	if next == nil {
+		r.queues = nil
 		return nil
 	} else if cause := r.files.VerifyFile(ctx, next.File); cause != nil {
 		return r.dropFile(ctx, next, cause)
+	}
+	lastHeights, isAboveHole := map[int]uint64{}, false
+	for sender, chain := range next.chains {
+		if chain.below.height < nextHeights[sender] {
+			lastHeights[sender], isAboveHole = chain.tracedHeight, isAboveHole || chain.below.height > r.tips[sender].Height
+		}
+	}
+	if isAboveHole { // A peer may have the rest of a run that ends in the hole.
+		if err := r.commitLinks(r.links); err != nil {
+			return err
+		}
 	}
 	err := r.files.CheckFile(next.File, func(_ uint64, link evidence.Delivery) error {
 		sender, height := link.Ready.Sender, link.Ready.Height
@@ -163,22 +186,10 @@ func (r *fileImport) addLink(link evidence.Delivery) (isAdded bool) {
 	isAboveHole := link.Ready.Height-1 > r.tips[sender].Height
 	if !isAboveHole && !link.Extends(r.tips[sender]) || lacksPayload(link.Link) {
 		return false
-	} else if isAboveHole {
-		r.links = dropUncertifiedOf(r.links, sender)
 	}
 	r.links, r.tips[sender] = append(r.links, link), link.GetHead()
 	r.size += computeDeliverySize(evidence.Delivery{Link: link.Link}, map[evidence.Digest]bool{})
 	return true
-}
-
-// dropUncertifiedOf removes the links of sender above its last certificate in links.
-func dropUncertifiedOf(links []evidence.Delivery, sender int) []evidence.Delivery {
-	for index := len(links) - 1; index >= 0 && (links[index].Ready.Sender != sender || links[index].Certificate == nil); index-- {
-		if links[index].Ready.Sender == sender {
-			links = slices.Delete(links, index, index+1)
-		}
-	}
-	return links
 }
 
 // commitLinks commits selected, and removes them from links.
