@@ -34,3 +34,19 @@ If all links that would contradict a discarded branch are lost too, no node can 
 - EIO while listing or reading counted as damage, although a network file system returns it during an outage. The import now waits on every error of the file system.
 - An import dropped the links of a run whose certificate only a peer had. It now commits them last, as an adoption does.
 - A wrong guess: the import measured its progress on the writer that it had started with. A commit across a hole replaces that, so the node kept its old heads.
+- An import dropped the uncertified links below a hole, although a backup had the rest of their run. It now commits them before it crosses the hole.
+  Only deleting the rule that dropped them was a wrong guess: one commit cannot cross a hole above an uncertified link, so the node retried forever.
+- Selecting the next file scanned all chains of all pending files, which is quadratic in the files. Each sender now has a queue in the order of its heights.
+
+## Runs across files
+
+A file proves its last links with trailing links that have no payload, but a store supplies a link only with the whole run up to a certificate.
+If the file with that certificate is lost, and no backup has its links, the earlier links of the run are declared lost too.
+
+In two harness runs on an overloaded host with periods of 1 s (7 nodes at 1,000 bulletins/s, and 4 at 300), none of 213 files ended inside a run.
+But 66% and 24% of their links had no certificate. The size limit ended a file at any link, so about that share of the files of 64 MiB should end inside a run. That was not measured.
+
+The period and the size limit now end a file only where each chain has a certificate. A run still spans two files at the end of a directory of 2^24 links,
+where overlapping runs exceed 7 MiB, beside a gap that a node has refilled, after a review has removed a certificate, and in files of earlier releases.
+Closing those cases needs stored links without payloads, which every read, proof and fetch would have to handle.
+The cost: two copies of a history with different certificates can have other bounds, so a backup that merges them has some records twice.

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -104,6 +105,30 @@ func TestImportWaitsWhileANetworkFileSystemReturnsEIO(t *testing.T) {
 		requireNoError(t, f.importArchive(store))
 		if count := store.archive.getLinkCount(); count != uint64(len(f.model.deliveries)) {
 			t.Errorf("the store has %d rows after the outage of %s, expected %d", count, path, len(f.model.deliveries))
+		}
+	}
+}
+
+// Only the file with the certificate of a run lets a store supply its links, so a run across two files is lost with either.
+func TestPeriodFileEndsOnlyBetweenRuns(t *testing.T) {
+	t.Parallel()
+	links := extendBranch(nil, 1, 50, startTime)
+	for index := range links {
+		if index%7 != 0 {
+			links[index].Certificate = nil
+		}
+	}
+	for removedIndex := range 6 {
+		f := &adoptionFixture{workload: newWorkload(0), t: t, fs: vfs.NewMem()}
+		path := archiveBranch(t, f.fs, links)[removedIndex]
+		requireNoError(t, f.fs.Remove(path))
+		store := openRetainingStore(t, f.fs, testRetention)
+		requireNoError(t, f.importArchive(store))
+		holes := store.ListDamage()
+		if len(holes) != 1 || !strings.HasSuffix(path, fmt.Sprintf("_%012d-%012d.export", holes[0].FirstHeight-1, holes[0].LastHeight)) {
+			t.Fatalf("the holes are %v, expected the links of %s", holes, path)
+		} else if height := holes[0].FirstHeight - 1; height > 0 && links[height-1].Certificate == nil {
+			t.Errorf("the file before %s ends at height %d, expected a link with a certificate", path, height)
 		}
 	}
 }

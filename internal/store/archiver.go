@@ -175,6 +175,7 @@ func (r *archiver) writeFile(ctx context.Context, span periodfile.Span, retained
 }
 
 // planFile reads the links of the file that writeFile writes. With an error, the plan has those before the failure.
+// The period and the size end a file only between runs, since the loss of a certificate's file takes the whole run with it.
 func (r *archiver) planFile(ctx context.Context, span periodfile.Span) (*periodfile.Plan, *linkSource, error) {
 	span.End = min(span.End, r.files.ComputeGroupEnd(span.First))
 	revisions := r.writer.archive.getProgress().revisions
@@ -193,7 +194,8 @@ func (r *archiver) planFile(ctx context.Context, span periodfile.Span) (*periodf
 			return false, err
 		}
 		// An unreadable link must not keep the previous period from being copied.
-		if row.ordinal > span.First && r.copyCertificates == nil && !row.isLost() && row.interval.Latest >= periodEnd {
+		isBetweenRuns := len(runs.endHeights) == 0
+		if isBetweenRuns && r.copyCertificates == nil && !row.isLost() && row.interval.Latest >= periodEnd {
 			return false, nil
 		}
 		delivery, err := source.readLink(ctx, row)
@@ -203,7 +205,7 @@ func (r *archiver) planFile(ctx context.Context, span periodfile.Span) (*periodf
 		case row.ordinal == span.First:
 			plan.StartTime, periodEnd = delivery.Stamp.Latest, r.store.retention.computePeriodEnd(delivery.Stamp.Latest)
 		case r.copyCertificates != nil && isFitting: // A revision keeps the bounds of its file, whatever the settings are now.
-		case delivery.Stamp.Latest >= periodEnd || size >= r.store.tuning.periodFileSize || !isFitting:
+		case isBetweenRuns && (delivery.Stamp.Latest >= periodEnd || size >= r.store.tuning.periodFileSize) || !isFitting:
 			return false, nil
 		}
 		plan.End, size = row.ordinal+1, size+computeDeliverySize(delivery, counted)

@@ -21,6 +21,18 @@ func copyWithoutReview(t *testing.T, links []evidence.Delivery, retention Retent
 	fs := vfs.NewCrashableMem()
 	store := openRetainingStore(t, fs, retention)
 	requireNoError(t, store.Commit([]Write{{Deliveries: links}}))
+	writer := store.writer.Load()
+	copier := &archiver{store: store, writer: writer, files: writer.archive.periodFiles, fetch: failFetch}
+	requireNoError(t, copier.files.Create())
+	for first := uint64(0); first < uint64(len(links)); { // Earlier releases ended a file with its period, also inside a run.
+		end, periodEnd := first, retention.computePeriodEnd(links[first].Stamp.Latest)
+		for end < uint64(len(links)) && links[end].Stamp.Latest < periodEnd {
+			end++
+		}
+		var err error
+		first, err = copier.writeFile(t.Context(), periodfile.Span{First: first, End: end}, nil)
+		requireNoError(t, err)
+	}
 	requireNoError(t, store.ArchivePeriods(t.Context(), startTime.Add(time.Hour), failFetch))
 	requireNoError(t, store.writer.Load().writeCheckpoint(nil))
 	store.archive.progress.unreviewed.First = store.archive.progress.unreviewed.End
