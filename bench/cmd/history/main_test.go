@@ -2,26 +2,53 @@ package main
 
 import (
 	"bytes"
+	"flag"
+	"fmt"
+	"regexp"
+	"strconv"
 	"strings"
 	"testing"
 
 	"github.com/hillcrest-clearing/quorate/evidence"
+	"github.com/hillcrest-clearing/quorate/internal/testkit/knownbug"
 )
 
-func TestSmallHistoryPassesEveryCheck(t *testing.T) {
+var adoptedBulletinCount = flag.String("adopted-bulletins", "7000", "size of the history that a test adopts; K251 occurred with 10000000")
+
+// runBenchmark returns the table.
+func runBenchmark(t *testing.T, arguments ...string) string {
+	t.Helper()
 	var output bytes.Buffer
 	command := newRootCommand()
-	command.SetArgs([]string{"--bulletins", "7000"})
+	command.SetArgs(arguments)
 	command.SetOut(&output)
 	command.SetErr(t.Output())
 	if err := command.ExecuteContext(t.Context()); err != nil {
 		t.Fatal(err)
 	}
+	return output.String()
+}
+
+func TestAdoptionFitsTheMemoryLimit(t *testing.T) {
+	output := runBenchmark(t, "--bulletins", *adoptedBulletinCount, "--only", "adoption")
+	match := regexp.MustCompile(`adoption, peak RSS\D+(\d+) MiB`).FindStringSubmatch(output)
+	if match == nil {
+		t.Fatalf("the table lacks the peak RSS:\n%s", output)
+	}
+	var violation error
+	if mebibyteCount, err := strconv.Atoi(match[1]); err != nil || mebibyteCount > 256 {
+		violation = fmt.Errorf("the peak RSS is %s MiB, expected at most 256", match[1])
+	}
+	knownbug.ReportRace(t, "K251", violation)
+}
+
+func TestSmallHistoryPassesEveryCheck(t *testing.T) {
+	output := runBenchmark(t, "--bulletins", "7000")
 	for _, expected := range []string{
 		"7008 bulletins", "restart, until it is ready", "proof: HTTP", "stream all: CLI", "catch-up from empty",
 	} {
-		if !strings.Contains(output.String(), expected) {
-			t.Errorf("the table lacks %q:\n%s", expected, &output)
+		if !strings.Contains(output, expected) {
+			t.Errorf("the table lacks %q:\n%s", expected, output)
 		}
 	}
 }
