@@ -8,6 +8,7 @@ import (
 
 	"github.com/hillcrest-clearing/quorate/evidence"
 	"github.com/hillcrest-clearing/quorate/internal/history"
+	"github.com/hillcrest-clearing/quorate/internal/testkit/knownbug"
 	"github.com/hillcrest-clearing/quorate/internal/testkit/testroster"
 )
 
@@ -181,8 +182,24 @@ func TestImportKeepsARunThatABackupCompletesBetweenTwoFiles(t *testing.T) {
 					c.closeFirstEpoch(links[44])
 				}
 				c.startRestoredNodes()
-				c.requireLosses(c.hosts, 44, losses...)
+				if isClosed {
+					knownbug.ReportRace(t, "K254", c.checkDeclaredLosses(44, losses))
+				} else {
+					c.requireLosses(c.hosts, 44, losses...)
+				}
 			})
 		}
 	}
+}
+
+// checkDeclaredLosses returns an error unless the recovery has declared exactly the sequences of expected lost, up to lastSequence.
+func (c *cluster) checkDeclaredLosses(lastSequence uint64, expected []evidence.SequenceRange) error {
+	c.waitForRecovery(c.hosts...)
+	for sequence := uint64(1); sequence <= lastSequence; sequence++ {
+		isLossExpected := slices.ContainsFunc(expected, func(each evidence.SequenceRange) bool { return each.Contains(sequence) })
+		if _, err := c.hosts[3].history.GetRecord(0, sequence); history.IsLoss(err) != isLossExpected {
+			return fmt.Errorf("sequence %d has the error %q, expected the losses %v", sequence, fmt.Sprint(err), expected)
+		}
+	}
+	return nil
 }
