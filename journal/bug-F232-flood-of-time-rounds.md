@@ -55,3 +55,5 @@ Under the full flood they rise from 2,226 to 2,337. An overloaded node can miss 
 | A schedule by time | A busy host verifies about four rounds in the life of one, so four faulty openers in a row cause a lapse, once in 81 slots. A public schedule also lets the liars choose their moment. |
 | Votes that verify nothing, so that each member can afford its own rounds | The ready step would check no echo, and a node would deliver only the rounds that it needs. |
 | An excluded member takes a round's instant from `f+1` participants, who state how long ago it was | This makes exclusion harmless, and with a lasting opener and tickets for its successors would leave only the lapse at a takeover. It adds a second way to bracket a round, which needs a model first. |
+
+**Closed** by the last option and a lasting leader: see [time in large groups](time-at-all-sizes.md). Substitute rounds no longer exist.

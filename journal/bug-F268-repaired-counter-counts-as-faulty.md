@@ -31,3 +31,26 @@ The group refuses until a report ends: for 40 s in `TestGroupToleratesThreeSucce
 **The remainder is not all beyond an algorithm.** Its second run, of sources that jump in turn, exists only for freezes of equal length. After freezes of 1, 2, 3 and 4 s the sources agree, and no two holdover times do.
 No jump of sources alone explains that, but a suspect reading does not carry its holdover time, so nobody can compare them. The group also stops after one source was 1 h ahead, if all
 machines then reboot, that source is repaired meanwhile, and `f` members stay down: members without an envelope cannot vouch for it.
+
+## The cases that a node can know
+
+**Unequal freezes.** Envelopes on correct counters contain the true time, whatever the sources do, so they overlap. After a single step, a suspect reading now states its envelope in place of its anchor.
+One that overlaps this node's source and misses its envelope counts as a confirmation. With `f+1`, either this node's counter has failed or `f+1` others are faulty. So a common jump with at most `f` faulty counters or members
+confirms only those, and they are too few to confirm the rest. A member that has had a second contradiction states nothing, so freezes during a lasting refusal do not end it (`TestCounterFaultsDoNotLegitimizeCommonJump`).
+Freezes 50 ms apart and a mix with a reboot now resume (`TestGroupResumesAfterUnequalFreezesDuringPartition`). What is no longer refused: all sources jump, and `f+1` counters fail by different amounts within the same polls. Nodes see that exactly as they see these freezes.
+
+**A source that was ahead by more than the outage.** After the reboot, the source minus its stored offset is before the stored time. So the offset is gone, and the holdover ends (`TestSourceThatWasAheadCountsAfterRepairDuringShortOutage`).
+
+## The cases that it cannot
+
+| Run that should resume | Run with the same inputs at every node, which must be refused | Test of the second |
+| --- | --- | --- |
+| In an outage, each machine in turn freezes for 1 s. | Each source in turn jumps by 1 s, and the outage is 1 s shorter. | `TestSourcesThatJumpInTurnDuringPartitionAreRefused` |
+| One source is 1 h ahead. All machines are off for 70 minutes, and it is repaired. `f` stay down. | They are off for 10 minutes, and the other sources jump to the same hour. | `TestSourcesThatJoinAWrongOneDuringARebootAreRefused` |
+
+A source that was behind has the mirror image of the second row for every outage. The two times of each row are further apart than `max_reading_width`, so no reading can cover both. A reset ends the refusal within 2 s.
+
+**Not closed, and not proven impossible:** rate errors of unequal size in one outage. They contradict a member several times, as a freeze during a lasting refusal does, so that member states no envelope.
+
+**Found on the way.** After a common slew of 50 s, a step to 10 ms beside the true time counted as a repair in 10 of 24 seeds, since the slew's drift allowance covered it. The intervals were wide and correct, but a refusal is promised.
+The test's one seed had passed. Such a step must now also fit the counter's earlier rate.

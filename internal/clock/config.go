@@ -30,7 +30,7 @@ type Config struct {
 }
 
 // timing holds the durations that derive from a Config. Only roundLifetime and pongLifetime affect safety.
-// Invariant: roundInterval < takeoverAge, and takeoverAge + takeoverWindow < MaxRoundAge.
+// Invariant: roundInterval < takeoverAge < MaxRoundAge.
 type timing struct {
 	// roundLifetime is how long after its nonce a round and its anchors are used: MaxRoundAge, on the slowest counter.
 	// Their samples are up to two poll intervals older, which gives the time for which a repaired member
@@ -40,8 +40,6 @@ type timing struct {
 	roundInterval time.Duration
 	// takeoverAge is the age at which the other members start their stagger.
 	takeoverAge time.Duration
-	// takeoverWindow bounds the stagger of a member that may be the only one without a recent round.
-	takeoverWindow time.Duration
 	// staggerSlot is about twice the duration of a round, so that staggered rounds seldom overlap.
 	staggerSlot time.Duration
 	// phaseTimeout bounds an opener's wait for the responses that it needs.
@@ -50,9 +48,12 @@ type timing struct {
 	stragglerTimeout time.Duration
 	// tickInterval is the period of pings and inventories.
 	tickInterval time.Duration
+	// pingCycle is the number of ticks in which a node pings each peer. Invariant: it pings a third of them
+	// in MaxRoundAge. As many ping this node, so it has f+1 honest members' pongs even if f members are silent.
+	pingCycle int
 	// readingLifetime is how long a member's reading determines its verdict.
 	readingLifetime time.Duration
-	// targetWidth is the width of trusted time above which a node pings faster and tries other openers.
+	// targetWidth is the width of trusted time above which a node tries other openers.
 	targetWidth time.Duration
 }
 
@@ -64,17 +65,17 @@ func computeTiming(config Config) timing {
 		pongLifetime:     repairDelay - config.Drift.computeError(repairDelay),
 		roundInterval:    maxAge / 3,
 		takeoverAge:      maxAge / 2,
-		takeoverWindow:   maxAge * 3 / 10,
 		staggerSlot:      10*time.Millisecond + time.Duration(memberCount)*500*time.Microsecond,
 		phaseTimeout:     maxAge / 4,
 		stragglerTimeout: min(maxAge/16, config.Roster.Limits.MaxReadingWidth/4),
 		tickInterval:     maxAge / 12,
+		pingCycle:        36,
 		readingLifetime:  2 * maxAge,
 		targetWidth:      time.Duration(memberCount) * 200 * time.Microsecond,
 	}
 	if !config.Roster.IsLargeGroup() {
 		result.tickInterval = min(result.tickInterval, time.Second/6)
-		result.targetWidth = 1700 * time.Microsecond
+		result.targetWidth, result.pingCycle = 1700*time.Microsecond, 5
 	}
 	return result
 }

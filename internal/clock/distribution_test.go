@@ -187,7 +187,7 @@ func TestMemberWithoutNonceLearnsOfRound(t *testing.T) {
 	s := startGroup(t, 61)
 	s.expectService(200 * time.Millisecond)
 	s.hosts[0].tamper = dropIf(func(_ int, message Message) bool { return isKind[*NonceMessage](message) })
-	if s.measureRound(); !s.hosts[0].node.schedule.isExcluded {
+	if s.measureRound(); s.hosts[0].node.omission.round == nil {
 		t.Error("node 0 does not know that a round has omitted it")
 	}
 }

@@ -129,7 +129,9 @@ func TestStepThatEndsSlewOffTrueTimeIsRefusedAfterLongService(t *testing.T) {
 		claimedError: testSourceError, leadTime: time.Minute, rate: 0.01, duration: 50 * time.Second,
 		hold: 90 * time.Second, finalOffset: 10 * time.Millisecond,
 	}
-	drift.runDrift(t, 1).expectRefusal(3 * time.Minute)
+	for seed := range uint64(4) {
+		drift.runDrift(t, seed).expectRefusal(3 * time.Minute)
+	}
 }
 
 func TestCommonDriftAboveBoundIsRefused(t *testing.T) {

@@ -15,6 +15,8 @@ const (
 	// roundRetention, so that peers do not fetch again what they have dropped.
 	inventoryAge       = 30 * time.Second
 	maxInventoryLength = 64
+	// inventoryRequestCount is the number of requests in a tick. Those of four ticks all reach faulty members once in 500,000 times.
+	inventoryRequestCount = 3
 )
 
 // history holds the recently delivered rounds. The budgets bound their number.
@@ -69,33 +71,48 @@ func (n *Node) GetRound(roundID evidence.Digest) (*evidence.Round, bool) {
 }
 
 // sendInventory gives the broadcast of bundles its totality: what an opener served to only some
-// members spreads from them. It skips the rounds of the last tick, which peers are still receiving.
+// members spreads from them.
 func (n *Node) sendInventory(now time.Duration) {
+	if peer, isFound := n.inventoryTargets.takeNext(n.members); isFound {
+		// Peers are still receiving the rounds of the last tick.
+		n.offerRounds(peer, now-n.timing.tickInterval, now)
+	}
+}
+
+// requestInventories asks a few peers for their rounds while this node's is overdue, since an opener can withhold a round.
+func (n *Node) requestInventories(now time.Duration) {
+	for count := 0; count < inventoryRequestCount && n.hasQuorum() && n.isRoundOlder(n.timing.takeoverAge, now); count++ {
+		if peer, isFound := n.inventoryTargets.takeNext(n.members); isFound {
+			n.sendMessage(peer, &InventoryMessage{})
+		}
+	}
+}
+
+// offerRounds lets peer fetch one of the rounds that were delivered by deliveredBy.
+func (n *Node) offerRounds(peer int, deliveredBy, now time.Duration) {
 	var inventory InventoryMessage
 	for _, entry := range slices.Backward(n.history.entries) {
 		age := now - entry.deliveredAt
 		if age > inventoryAge || len(inventory.RoundIDs) == maxInventoryLength {
 			break
 		}
-		if age >= n.timing.tickInterval {
+		if entry.deliveredAt <= deliveredBy {
 			inventory.RoundIDs = append(inventory.RoundIDs, entry.roundID)
 		}
 	}
-	if len(inventory.RoundIDs) == 0 {
-		return
+	if len(inventory.RoundIDs) > 0 {
+		n.members[peer].exchange.mayFetch = true
+		n.sendMessage(peer, &inventory)
 	}
-	if peer, isFound := n.inventoryTargets.takeNext(n.members); isFound {
-		n.offerRounds(peer, &inventory)
-	}
-}
-
-// offerRounds lets peer fetch one round.
-func (n *Node) offerRounds(peer int, inventory *InventoryMessage) {
-	n.members[peer].exchange.mayFetch = true
-	n.sendMessage(peer, inventory)
 }
 
 func (n *Node) handleInventory(peer int, inventory *InventoryMessage, now time.Duration) {
+	if len(inventory.RoundIDs) == 0 && n.offerBudget.chargeMember(peer, noLeader, now) {
+		n.offerRounds(peer, now, now)
+	}
+	if !n.canAffordRound(n.getRoundCost()) && !n.isRoundOlder(n.timing.takeoverAge, now) {
+		return
+	}
 	index := slices.IndexFunc(inventory.RoundIDs, func(roundID evidence.Digest) bool {
 		return n.history.rounds[roundID] == nil && !n.deferFetch(roundID, now)
 	})
@@ -123,7 +140,8 @@ func (n *Node) deferFetch(roundID evidence.Digest, now time.Duration) bool {
 		n.history.markPending(roundID, now)
 		since, isPending = now, true
 	}
-	return isPending && now < since+2*n.getRoundWorkTime()
+	isUrgent := n.isRoundOlder(2*n.timing.roundInterval, now) && n.load.backlogEndsAt <= now && n.getTransferTime() == 0
+	return isPending && now < since+2*n.getRoundWorkTime() && !isUrgent
 }
 
 func (n *Node) handleFetch(peer int, fetch *FetchMessage) {
@@ -139,8 +157,8 @@ func (n *Node) admitRound(peer int, round *evidence.Round) ([]evidence.Signature
 		return nil, false
 	}
 	exchange.fetchID = evidence.Digest{}
-	// The low limit leaves room for the next round in progress. A later inventory repeats the fetch.
-	if !n.addRoundToBacklog(n.timing.tickInterval) {
+	// A later inventory repeats the fetch.
+	if !n.admitFinishedRound() {
 		return nil, false
 	}
 	return n.config.Roster.GetRoundChecks(round), true

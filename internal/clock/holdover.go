@@ -141,7 +141,10 @@ func (n *Node) updateHoldover(now time.Duration) {
 		n.measureOffset(now)
 	}
 	n.updateSourceReturn(now)
-	if !missesEnvelope && !holdover.isOnProbation(now) && holdover.hasCanceledOffset && n.isOffsetNegligible() {
+	// A reboot hides a step of the source, unless the holdover time is then before a time that has passed.
+	isRefuted := !holdover.isCommon && !n.trusted.envelope.isSet() &&
+		n.getAlternativeTime(now).Project(now, drift).Latest.Add(holdover.leapRange) < n.getTimeFloor(now)
+	if isRefuted || !missesEnvelope && !holdover.isOnProbation(now) && holdover.hasCanceledOffset && n.isOffsetNegligible() {
 		n.endHoldover()
 	}
 }

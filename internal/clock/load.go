@@ -10,8 +10,6 @@ const (
 	roundWorkFactor = 6
 	// extraRoundSpacing is the least distance of a round that is not due from the previous one, in round work times.
 	extraRoundSpacing = 3
-	// roundVerifyFactor is a node's work for one round, in verifications of n signatures: 7/3, rounded up.
-	roundVerifyFactor = 3
 	// delaySmoothingTime is the period over which the delay of the ticks is averaged.
 	delaySmoothingTime = 1500 * time.Millisecond
 	// busyPeriod spans many rounds, since a node on a busy host gets a processor at once for some of them.
@@ -31,13 +29,13 @@ type load struct {
 	// roundTime is the time from this node's nonce to the delivery of the round that it last adopted.
 	roundTime time.Duration
 	busyUntil time.Duration
-	// backlogEndsAt estimates when this host will have verified the rounds that it has admitted.
-	// Invariant: backlogEndsAt <= lastInputAt + MaxRoundAge.
-	backlogEndsAt time.Duration
+	// backlogEndsAt estimates when this host will have verified the rounds that it has admitted, and
+	// demandEndsAt the rounds without priority, had it admitted all. Invariant: both <= lastInputAt + MaxRoundAge.
+	backlogEndsAt, demandEndsAt time.Duration
+	// leaderRoundEndsAt estimates when this host will have verified the last round that had the leader's priority.
+	leaderRoundEndsAt time.Duration
 	// lastInputAt is the newest counter value that the node has been given, since AdmitMessage has none.
 	lastInputAt time.Duration
-	// refusedUntil is MaxRoundAge after this node last refused an OpenMessage or a bundle because of the budget or the backlog, or 0.
-	refusedUntil time.Duration
 }
 
 // RecordVerifyTime notes that checkCount of the checks that AdmitMessage returned took elapsed.
@@ -87,16 +85,6 @@ func (n *Node) isBusy() bool { return n.getStaggerSlot() > n.timing.staggerSlot 
 // GetBusyUntil returns the counter value busyPeriod after the last tick at which the processors alone made this host busy,
 // or 0. It stays 0 in a small group.
 func (n *Node) GetBusyUntil() time.Duration { return n.load.busyUntil }
-
-// addRoundToBacklog precedes the verification of another member's round. It returns false if the backlog exceeds maxBacklog.
-func (n *Node) addRoundToBacklog(maxBacklog time.Duration) bool {
-	now := n.load.lastInputAt
-	if n.load.backlogEndsAt > now+maxBacklog {
-		return false
-	}
-	n.load.backlogEndsAt = min(max(n.load.backlogEndsAt, now)+roundVerifyFactor*n.load.verifyTime, now+n.config.MaxRoundAge)
-	return true
-}
 
 // getRoundWorkTime estimates the part of a round's duration that processors or slow links cause.
 func (n *Node) getRoundWorkTime() time.Duration {
@@ -185,18 +173,14 @@ func (n *Node) recordStep(opener int, advanced *session, now time.Duration) {
 // yieldToForeignRound keeps this node's round from overlapping another member's on a busy host. Faulty openers
 // gain little from it: a node waits once, and after that the group still opens one round each slot.
 func (n *Node) yieldToForeignRound(now time.Duration) {
-	if !n.isBusy() || n.isSmallGroup() && n.schedule.leader == n.config.Self {
+	if !n.isBusy() || n.schedule.leader == n.config.Self {
 		return
 	}
 	schedule := &n.schedule
 	if schedule.yieldedUntil == 0 {
 		schedule.yieldedUntil = now + n.getRoundWorkTime()*3/2
 	}
-	if schedule.leader == n.config.Self {
-		schedule.openAt = max(schedule.openAt, schedule.yieldedUntil)
-	} else {
-		n.redrawStagger(max(now, schedule.yieldedUntil))
-	}
+	n.redrawStagger(max(now, schedule.yieldedUntil))
 }
 
 // redrawStagger replaces the time of this node's round, whatever its reason, by that of an ordinary takeover.

@@ -74,7 +74,7 @@ type CertificateMessage struct {
 	Votes []evidence.BundleVote
 }
 
-// InventoryMessage lists the rounds that its sender delivered recently, newest first.
+// InventoryMessage lists the rounds that its sender delivered recently, newest first. An empty one asks for the receiver's.
 type InventoryMessage struct{ RoundIDs []evidence.Digest }
 
 // FetchMessage asks for one round of an InventoryMessage.

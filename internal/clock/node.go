@@ -30,10 +30,11 @@ type member struct {
 	previousSession *session
 	// unmatchedCertificate is not verified. It has overtaken its bundle, which a forwarder delayed.
 	unmatchedCertificate *CertificateMessage
-	openRequest          openRequest
-	assessment           assessment
-	clock                peerClock
-	exchange             exchange
+	// usedSlot is the last slot for which this node has given the member's round priority. See takeDesignatedSlot.
+	usedSlot   uint64
+	assessment assessment
+	clock      peerClock
+	exchange   exchange
 	// lie is the offset of the member's reading in the newest adopted round, if that missed the round outside holdover, or zero.
 	lie offsetRange
 	// counterID is that of the same reading, without the flags.
@@ -58,17 +59,20 @@ type Node struct {
 	stateSummary stateSummary
 	stateVersion uint64
 
-	// attempt is the round that this node is opening, or nil.
-	attempt  *attempt
-	schedule schedule
-	load     load
-	// openBudget limits the rounds that a member opens, and fetchBudget those that are fetched from it.
-	openBudget, fetchBudget budget
-	history                 history
+	// attempt is the round that this node is opening, or nil. slowAttempt is its previous one if that still needs votes, or nil.
+	attempt, slowAttempt *attempt
+	schedule             schedule
+	load                 load
+	// The budgets limit the rounds that a member opens, that are fetched from it, and that are offered at its request.
+	openBudget, fetchBudget, offerBudget budget
+	history                              history
+	omission                             omission
 
 	pingTargets, inventoryTargets rotation
-	quorumRoundTrip               time.Duration
-	nextTickAt                    time.Duration
+	// unansweredCount is the number of PingMessages since the last tick, less their answers.
+	unansweredCount int
+	quorumRoundTrip time.Duration
+	nextTickAt      time.Duration
 
 	counters Counters
 	outbox   []Outgoing
@@ -81,8 +85,8 @@ func NewNode(config Config, now time.Duration) *Node {
 	memberCount := config.Roster.GetMemberCount()
 	node := &Node{
 		config: config, timing: computeTiming(config), members: make([]member, memberCount), reachableCount: 1,
-		openBudget: newBudget(config), fetchBudget: newBudget(config), history: newHistory(),
-		inventoryTargets: newRotation(config), pingTargets: newPingTargets(config),
+		openBudget: newBudget(config), fetchBudget: newBudget(config), offerBudget: newBudget(config),
+		history: newHistory(), inventoryTargets: newRotation(config), pingTargets: newRotation(config),
 		source: localSource{pollPeriod: config.PollInterval},
 	}
 	node.members[config.Self].isReachable = true
@@ -118,15 +122,18 @@ func (n *Node) HandleTimer(now time.Duration) {
 	if now >= n.nextTickAt {
 		n.recordTimerDelay(now-n.nextTickAt, now)
 		n.nextTickAt = now + n.timing.tickInterval
+		n.advanceOmission(now)
 		n.updateServedTime(now)
 		n.updateSuspectState(now)
-		n.updateQuorumRoundTrip()
+		n.updateQuorumRoundTrip(now)
 		n.sendPings(now)
 		n.history.dropRoundsBefore(now - n.config.MaxRoundAge - roundRetention)
 		n.dropOldSessions(now)
 		n.sendInventory(now)
 		n.scheduleProbe(now)
-		n.openSubstituteRound(now)
+		n.overlapSlowAttempt(now)
+		n.requestInventories(now)
+		n.scheduleDesignatedRound(now)
 	}
 	n.advanceState(now)
 }
@@ -180,6 +187,7 @@ func (n *Node) advanceState(now time.Duration) {
 func (n *Node) dropTimeState(now time.Duration) {
 	n.counterID = n.config.Random.Uint64() &^ flagMask
 	n.source, n.trusted, n.attempt = localSource{resetAt: now, pollPeriod: n.source.pollPeriod}, trustedTime{}, nil
+	n.omission, n.slowAttempt = omission{}, nil
 	for index := range n.members {
 		member := &n.members[index]
 		member.session, member.previousSession, member.clock = nil, nil, peerClock{}

@@ -23,7 +23,8 @@ const (
 
 // attempt is a round that this node is opening.
 type attempt struct {
-	id uint64
+	id       uint64
+	openedAt time.Duration
 	// waitsForAll is true if the attempt gives stragglers the whole timeout.
 	waitsForAll bool
 
@@ -54,13 +55,25 @@ type attempt struct {
 
 func (n *Node) openRound(now time.Duration) {
 	n.counters.OpenedRounds++
-	n.attempt = &attempt{id: n.config.Random.Uint64(), waitsForAll: n.schedule.takeFullWait(), isAwaited: make([]bool, len(n.members))}
-	n.startPhase(phaseNonces, now)
+	n.attempt = &attempt{
+		id: n.config.Random.Uint64(), openedAt: now, waitsForAll: n.schedule.takeFullWait(), isAwaited: make([]bool, len(n.members)),
+	}
+	n.startPhase(n.attempt, phaseNonces, now)
 	n.broadcastMessage(&OpenMessage{AttemptID: n.attempt.id})
 }
 
-func (n *Node) startPhase(next phase, now time.Duration) {
-	attempt := n.attempt
+// overlapSlowAttempt keeps the leader's period on a busy host. Rounds in sequence would each have to take under half of MaxRoundAge.
+func (n *Node) overlapSlowAttempt(now time.Duration) {
+	isSlow := n.attempt != nil && n.attempt.phase == phaseVotes && now-n.attempt.openedAt >= n.timing.roundInterval
+	// Hosts that spend a period on verifying each round would only queue them.
+	isAffordable := roundVerifyFactor*max(n.load.verifyTime, n.load.echoTime) < n.timing.roundInterval*3/4
+	if isSlow && isAffordable && !n.isSmallGroup() && n.hasLeaderPriority(n.config.Self) && !n.isInLeap(now) {
+		n.slowAttempt = n.attempt
+		n.openRound(now)
+	}
+}
+
+func (n *Node) startPhase(attempt *attempt, next phase, now time.Duration) {
 	attempt.phase, attempt.hasEnough, attempt.startedAt = next, false, now
 	attempt.deadline = now + n.getPhaseTimeout()*time.Duration(1+min(n.schedule.failureCount, 1))
 	for peer := range attempt.isAwaited {
@@ -103,24 +116,34 @@ func (n *Node) handleReading(message *ReadingMessage) {
 	}
 }
 
-func (a *attempt) acceptsVote(subject Subject) bool {
-	return a != nil && a.phase == phaseVotes && a.subject == subject
+// findVotingAttempt returns the attempt that is collecting votes for subject, or nil.
+func (n *Node) findVotingAttempt(subject Subject) *attempt {
+	for _, attempt := range []*attempt{n.attempt, n.slowAttempt} {
+		if attempt != nil && attempt.phase == phaseVotes && attempt.subject == subject {
+			return attempt
+		}
+	}
+	return nil
 }
 
 func (n *Node) admitVote(peer int, vote *VoteMessage) ([]evidence.SignatureCheck, bool) {
-	if !n.attempt.acceptsVote(vote.Subject) || !n.attempt.admitResponse(peer) {
+	attempt := n.findVotingAttempt(vote.Subject)
+	if attempt == nil || !attempt.admitResponse(peer) {
 		return nil, false
 	}
-	return n.config.Roster.GetBundleVoteChecks(vote.Tag, n.attempt.bundle,
+	return n.config.Roster.GetBundleVoteChecks(vote.Tag, attempt.bundle,
 		[]evidence.BundleVote{{Member: peer, Signature: vote.Signature}}), true
 }
 
-func (n *Node) handleVote(peer int, vote *VoteMessage) {
-	attempt := n.attempt
-	if !attempt.acceptsVote(vote.Subject) {
+func (n *Node) handleVote(peer int, vote *VoteMessage, now time.Duration) {
+	attempt := n.findVotingAttempt(vote.Subject)
+	if attempt == nil {
 		return
 	}
 	attempt.votes = append(attempt.votes, evidence.BundleVote{Member: peer, Signature: vote.Signature})
+	if attempt == n.slowAttempt && n.sendCertificate(attempt, now) {
+		n.slowAttempt = nil
+	}
 }
 
 // advanceAttempt ends the current phase if its responses are complete or its deadline has passed.
@@ -180,7 +203,7 @@ func (n *Node) advanceNonces(now time.Duration) {
 	}
 	attempt.nonceRoot = merkle.ComputeRoot(attempt.leaves)
 	attempt.roundID = n.config.Roster.ComputeRoundID(n.config.Self, attempt.nonceRoot)
-	n.startPhase(phaseReadings, now)
+	n.startPhase(attempt, phaseReadings, now)
 	for index, path := range merkle.ComputePaths(attempt.leaves) {
 		n.sendMessage(attempt.participants[index], &PathMessage{LeafIndex: uint16(index), LeafCount: uint16(count), Path: path})
 	}
@@ -207,30 +230,40 @@ func (n *Node) advanceReadings(now time.Duration) {
 		n.failAttempt(now)
 		return
 	}
-	n.startVotePhase(evidence.TagBundleEcho, now)
+	n.startVotePhase(attempt, evidence.TagBundleEcho, now)
 }
 
-func (n *Node) startVotePhase(tag evidence.Tag, now time.Duration) {
-	n.startPhase(phaseVotes, now)
-	n.attempt.subject, n.attempt.votes = Subject{Tag: tag, BundleDigest: n.attempt.bundle.Digest}, nil
+func (n *Node) startVotePhase(attempt *attempt, tag evidence.Tag, now time.Duration) {
+	n.startPhase(attempt, phaseVotes, now)
+	attempt.subject, attempt.votes = Subject{Tag: tag, BundleDigest: attempt.bundle.Digest}, nil
+}
+
+// sendCertificate sends the votes of attempt once they are a quorum, and reports whether that has finished the round.
+func (n *Node) sendCertificate(attempt *attempt, now time.Duration) bool {
+	if len(attempt.votes) < n.config.Roster.GetQuorumSize() {
+		return false
+	}
+	slices.SortFunc(attempt.votes, func(left, right evidence.BundleVote) int { return cmp.Compare(left.Member, right.Member) })
+	n.disseminateMessage(&CertificateMessage{Subject: attempt.subject, Votes: attempt.votes})
+	if attempt.subject.Tag == evidence.TagBundleReady {
+		return true
+	}
+	n.recordEchoTime(now - attempt.startedAt)
+	n.startVotePhase(attempt, evidence.TagBundleReady, now)
+	return false
 }
 
 func (n *Node) advanceVotes(now time.Duration) {
 	attempt := n.attempt
-	if len(attempt.votes) < n.config.Roster.GetQuorumSize() {
+	if !n.sendCertificate(attempt, now) {
 		if now >= attempt.deadline {
+			// Late votes still finish the round.
+			n.slowAttempt = attempt
 			n.failAttempt(now)
 		}
 		return
 	}
-	slices.SortFunc(attempt.votes, func(left, right evidence.BundleVote) int { return cmp.Compare(left.Member, right.Member) })
-	n.disseminateMessage(&CertificateMessage{Subject: attempt.subject, Votes: attempt.votes})
-	if attempt.subject.Tag == evidence.TagBundleEcho {
-		n.recordEchoTime(now - attempt.startedAt)
-		n.startVotePhase(evidence.TagBundleReady, now)
-		return
-	}
-	if attempt.hasOmittedMembers && !attempt.waitsForAll && n.getTransferTime() == 0 {
+	if attempt.hasOmittedMembers && !attempt.waitsForAll && n.getTransferTime() == 0 && !n.isBusy() {
 		n.schedule.requestFullWaits(1)
 	}
 	if !attempt.waitsForAll {

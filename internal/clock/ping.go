@@ -7,15 +7,8 @@ import (
 	"github.com/hillcrest-clearing/quorate/evidence"
 )
 
-const (
-	// pingCycle is the number of ticks in which a node of a small group pings every peer that PingPeer has not.
-	pingCycle = 5
-	// largeGroupPingTargetCount is the size of the sample of peers from which a node of a large
-	// group estimates the quorum's round trip. It does not narrow, which would cost n² messages.
-	largeGroupPingTargetCount = 32
-	// maxAnchorJitter covers the ordinary difference between a member's consecutive anchors. Within it, both narrow the time.
-	maxAnchorJitter = time.Millisecond
-)
+// maxAnchorJitter covers the ordinary difference between a member's consecutive anchors. Within it, both narrow the time.
+const maxAnchorJitter = time.Millisecond
 
 // PongObserver exchanges delays with the peers for the operator's diagnosis. They do not affect the time.
 type PongObserver interface {
@@ -31,6 +24,8 @@ type peerClock struct {
 	pingAt time.Duration
 	// pingedAt is when this node last pinged the peer.
 	pingedAt time.Duration
+	// awaitsPong is true from a PingMessage until the next pong, which this node answers so that the peer has a pong too.
+	awaitsPong bool
 	// pong is the newest pong or nil, and it arrived at pongAt.
 	pong   *PongMessage
 	pongAt time.Duration
@@ -44,50 +39,59 @@ type peerClock struct {
 	estimates window
 }
 
-func newPingTargets(config Config) rotation {
-	targets := newRotation(config)
-	if config.Roster.IsLargeGroup() {
-		targets.peers = targets.peers[:largeGroupPingTargetCount]
-	}
-	return targets
-}
-
-// sendPings pings the next peers in the rotation.
+// sendPings pings the next peers in the rotation that no ping in either direction has measured lately.
 func (n *Node) sendPings(now time.Duration) {
 	count := 1
-	if n.isSmallGroup() {
-		count = (n.reachableCount - 1 + pingCycle - 1) / pingCycle
+	if n.needsNarrowing(now) {
+		count = (n.reachableCount - 1 + n.timing.pingCycle - 1) / n.timing.pingCycle
+		// Silent peers must not use up the pings that narrow the time.
+		count += min(max(n.unansweredCount, 0), count)
 	}
-	for range count {
-		switch peer, isFound := n.pingTargets.takeNext(n.members); {
-		case !isFound:
-		case !n.isSmallGroup():
-			n.sendPing(peer, now)
-		case now-n.members[peer].clock.pingedAt > pingCycle*n.timing.tickInterval-n.timing.tickInterval/2:
-			n.PingPeer(peer, now)
+	n.unansweredCount = 0
+	minAge := min(time.Duration(n.timing.pingCycle)*n.timing.tickInterval, n.config.MaxRoundAge) - n.timing.tickInterval/2
+	for visitedCount := 1; count > 0 && visitedCount < n.reachableCount; visitedCount++ {
+		if peer, _ := n.pingTargets.takeNext(n.members); now-n.members[peer].clock.pingedAt > minAge {
+			n.sendNextPing(peer, now)
+			count--
 		}
 	}
 }
 
-// PingPeer sends peer its next ping early, so that it can share a packet. It does nothing in a large group.
+// needsNarrowing is false if pings with packets of their own would gain too little, or would delay the rounds.
+func (n *Node) needsNarrowing(now time.Duration) bool {
+	// The oldest pongs give four times their drift allowance as width. Pings are worth their packets if the rounds are four times as wide.
+	rounds, hasRounds := n.trusted.rounds.computeIntersection(now, now, n.config.Drift)
+	isWide := hasRounds && rounds.Project(now, n.config.Drift).GetWidth() > 16*n.config.Drift.computeError(n.timing.pongLifetime)
+	isAffordable := n.getOwnProcessorTime() < n.timing.tickInterval/2 && n.getRoundWorkTime() < n.timing.roundInterval/2
+	return n.isSmallGroup() || isWide && isAffordable
+}
+
+// PingPeer sends peer its next ping early, so that it can share the periodic packet. A large group has none.
 func (n *Node) PingPeer(peer int, now time.Duration) {
-	switch clock := &n.members[peer].clock; {
-	case !n.isSmallGroup():
-	case clock.ping == nil || now-clock.pingAt > n.timing.pongLifetime:
+	if n.isSmallGroup() {
+		n.sendNextPing(peer, now)
+	}
+}
+
+// sendNextPing answers the peer's last ping in the same message, unless that is too old to be of use.
+func (n *Node) sendNextPing(peer int, now time.Duration) {
+	if clock := &n.members[peer].clock; clock.ping == nil || now-clock.pingAt > n.timing.pongLifetime/2 {
 		n.sendPing(peer, now)
-	default:
+	} else {
 		n.sendPong(peer, now)
 	}
 }
 
 func (n *Node) sendPing(peer int, now time.Duration) {
-	n.members[peer].clock.pingedAt = now
+	clock := &n.members[peer].clock
+	clock.pingedAt, clock.awaitsPong = now, true
+	n.unansweredCount++
 	n.sendMessage(peer, &PingMessage{CounterID: n.counterID, Counter: now})
 }
 
 func (n *Node) sendPong(peer int, now time.Duration) {
 	clock := &n.members[peer].clock
-	clock.pingedAt = now
+	clock.pingedAt, clock.awaitsPong = now, false
 	pong := &PongMessage{
 		Ping: *clock.ping, NextPing: PingMessage{CounterID: n.counterID, Counter: now},
 		CounterID: n.counterID, Counter: now, HoldTime: now - clock.pingAt, Drift: n.config.Drift,
@@ -109,7 +113,10 @@ func (n *Node) handlePing(peer int, ping *PingMessage, now time.Duration) {
 
 func (n *Node) handlePong(peer int, pong *PongMessage, now time.Duration) {
 	clock := &n.members[peer].clock
-	clock.ping, clock.pingAt = &pong.NextPing, now
+	if clock.ping, clock.pingAt = &pong.NextPing, now; clock.awaitsPong {
+		n.unansweredCount--
+		n.sendPong(peer, now)
+	}
 	if pong.Ping.CounterID != n.counterID || pong.Ping.Counter > now {
 		return
 	}
@@ -123,12 +130,10 @@ func (n *Node) handlePong(peer int, pong *PongMessage, now time.Duration) {
 	}
 	clock.pong, clock.pongAt, clock.roundTrip = pong, now, min(roundTrip, (clock.roundTrip+roundTrip)/2)
 	n.addPeerEstimate(clock, now)
+	n.countOmissionPong(now)
 }
 
 func (n *Node) recordAnchors(round *evidence.Round, expiresAt, now time.Duration) {
-	if !n.isSmallGroup() {
-		return
-	}
 	for index := range round.Readings {
 		reading := &round.Readings[index]
 		clock := &n.members[reading.Member].clock
@@ -193,10 +198,11 @@ func (n *Node) computeNarrowedTime(roundTime Estimate, validUntil, now time.Dura
 	return NewEstimate(interval, now, now), hasTime
 }
 
-func (n *Node) updateQuorumRoundTrip() {
+func (n *Node) updateQuorumRoundTrip(now time.Duration) {
 	var roundTrips []time.Duration
 	for _, peer := range n.pingTargets.peers {
-		if member := &n.members[peer]; member.isReachable && member.clock.pong != nil {
+		member := &n.members[peer]
+		if member.isReachable && member.clock.pong != nil && now-member.clock.pongAt <= n.timing.readingLifetime {
 			roundTrips = append(roundTrips, member.clock.roundTrip)
 		}
 	}

@@ -47,7 +47,7 @@ func (n *Node) dispatchMessage(peer int, message Message, now time.Duration) {
 	case *BundleMessage:
 		n.handleBundle(message.Bundle, now)
 	case *VoteMessage:
-		n.handleVote(peer, message)
+		n.handleVote(peer, message, now)
 	case *CertificateMessage:
 		n.handleCertificate(peer, message, now)
 	case *InventoryMessage:

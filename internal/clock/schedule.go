@@ -1,7 +1,6 @@
 package clock
 
 import (
-	"math"
 	"time"
 )
 
@@ -20,9 +19,9 @@ const (
 type schedule struct {
 	// openAt is when this node opens a round, unless it adopts another member's first.
 	openAt time.Duration
-	// leader is the opener of the round that this node bracketed from leaderRoundAt, or noLeader.
-	leader        int
-	leaderRoundAt time.Duration
+	// leader is the opener of the round that this node bracketed from leaderRoundAt and adopted at leaderAdoptedAt, or noLeader.
+	leader                         int
+	leaderRoundAt, leaderAdoptedAt time.Duration
 	// failureCount is the number of this node's attempts since it last adopted a round.
 	failureCount  int
 	fullWaitCount int
@@ -31,8 +30,6 @@ type schedule struct {
 	omissionCount int
 	// nonceWaitLimit, unless it is 0, bounds the wait for stragglers' nonces, because a longer one made readings too wide.
 	nonceWaitLimit time.Duration
-	// isExcluded is true if a round without this node's nonce was delivered since it last adopted one.
-	isExcluded bool
 	// connectingUntil is that of awaitConnections, or 0.
 	connectingUntil time.Duration
 	// foreignOpenAt is when another member last asked for a nonce, or 0.
@@ -41,8 +38,8 @@ type schedule struct {
 	yieldedUntil time.Duration
 	// awaitedSession is that round's, or nil.
 	awaitedSession *session
-	// usedSlot is the last slot in which this node admitted a round of the designated opener. See findDesignatedSlot.
-	usedSlot uint64
+	// leaderBundleCount is the number of the leader's bundles that have had priority since this node last adopted a round.
+	leaderBundleCount int
 	// If hasRequest, a client waits for a round whose nonce is created after requestedAt.
 	hasRequest  bool
 	requestedAt time.Duration
@@ -82,21 +79,19 @@ func (n *Node) openRoundIfDue(now time.Duration) {
 		n.schedule.openAt = n.schedule.connectingUntil + n.drawTakeoverDelay()
 	case n.isInLeap(now):
 		n.schedule.openAt = now + n.timing.tickInterval
-	case n.isContended(now) && n.config.Random.IntN(contentionFactor) > 0:
+	case !n.expectsAdmission(now), n.isContended(now) && n.config.Random.IntN(contentionFactor) > 0:
 		n.schedule.openAt = now + n.drawStagger(n.getStaggerSlot())
-	case !n.openBudget.hasReserve(n.config.Self, n.schedule.leader, now) && !n.needsSubstitute(now):
+	case !n.openBudget.hasReserve(n.config.Self, n.schedule.leader, now):
 		n.schedule.openAt = now + n.openBudget.roundCost/4
 	default:
 		n.openRound(now)
 	}
 }
 
-// isContended reports whether another round would compete with one in progress. On overloaded hosts that would
-// slow all rounds and so cause more. It is false while the node has time, which faulty openers could otherwise let expire.
+// isContended reports whether another round would compete with one in progress, on hosts whose speed no round has measured yet.
 func (n *Node) isContended(now time.Duration) bool {
-	view := n.GetView()
 	isInProgress := n.schedule.foreignOpenAt > 0 && now < n.schedule.foreignOpenAt+n.getPhaseTimeout()
-	return !n.isSmallGroup() && !n.schedule.isExcluded && isInProgress && !view.hasRound(now)
+	return !n.isSmallGroup() && isInProgress && n.trusted.round == nil
 }
 
 // drawStagger returns a delay in which the group as a whole opens about one round each slot.
@@ -104,21 +99,8 @@ func (n *Node) drawStagger(slot time.Duration) time.Duration {
 	return time.Duration(n.config.Random.Int64N(int64(slot) * int64(len(n.members))))
 }
 
-// drawTakeoverDelay is drawStagger, except that it ends within takeoverWindow if this node may be
-// the only one that needs a round. The delay is then logarithmic in the rank, so few nodes are early.
-func (n *Node) drawTakeoverDelay() time.Duration {
-	slot := n.getStaggerSlot()
-	delay := n.drawStagger(slot)
-	if !n.isSmallGroup() && !n.schedule.isExcluded {
-		return delay
-	}
-	fraction := math.Log1p(float64(delay)/float64(slot)) / math.Log1p(float64(len(n.members)))
-	window := n.timing.takeoverWindow
-	if !n.isSmallGroup() {
-		window = max(window, 3*n.getRoundWorkTime())
-	}
-	return min(delay, time.Duration(fraction*float64(window)))
-}
+// drawTakeoverDelay returns this node's delay after getTakeoverStart. One that alone lacks a round fetches it sooner.
+func (n *Node) drawTakeoverDelay() time.Duration { return n.drawStagger(n.getStaggerSlot()) }
 
 // getTakeoverStart returns the first counter value, not before now, at which the newest round is overdue,
 // or the anchor of a member that it omits. Until that anchor expires, it causes at most one takeover each tick.
@@ -127,8 +109,8 @@ func (n *Node) getTakeoverStart(now time.Duration) time.Duration {
 		return now
 	}
 	start := min(max(now, n.trusted.nonceAt+n.timing.takeoverAge), n.getLeapCheckStart(now))
-	if n.getTransferTime() > 0 {
-		// On slow links the takeovers for an anchor would overlap, and delay the round of the omitted member.
+	if n.getTransferTime() > 0 || !n.isSmallGroup() {
+		// On slow links or among many members the takeovers for an anchor would overlap, and delay the round of the omitted member.
 		return start
 	}
 	for index := range n.members {
@@ -150,14 +132,11 @@ func (n *Node) restartSchedule(now time.Duration) {
 func (n *Node) scheduleAfterRound(opener int, nonceAt, now time.Duration) {
 	schedule := &n.schedule
 	// Members may order concurrent rounds differently, so among those the lowest index leads.
-	if schedule.leader == noLeader || opener <= schedule.leader || nonceAt > schedule.leaderRoundAt+n.timing.roundInterval/2 {
-		schedule.leader, schedule.leaderRoundAt = opener, nonceAt
+	isConcurrent := nonceAt <= max(schedule.leaderRoundAt+n.timing.roundInterval/2, schedule.leaderAdoptedAt)
+	if schedule.leader == noLeader || opener <= schedule.leader || !isConcurrent {
+		schedule.leader, schedule.leaderRoundAt, schedule.leaderAdoptedAt = opener, nonceAt, now
 	}
-	if schedule.isExcluded && schedule.leader == n.config.Self && n.isSmallGroup() {
-		// The others also adopt the rounds that exclude this node, so they do not grant it the leader's budget.
-		schedule.leader = noLeader
-	}
-	schedule.failureCount, schedule.isExcluded, schedule.yieldedUntil, schedule.awaitedSession = 0, false, 0, nil
+	schedule.failureCount, schedule.leaderBundleCount, schedule.yieldedUntil, schedule.awaitedSession = 0, 0, 0, nil
 	n.load.roundTime = now - nonceAt
 	schedule.hasRequest = schedule.hasRequest && n.trusted.nonceAt < schedule.requestedAt
 	if schedule.leader == n.config.Self {
@@ -174,22 +153,7 @@ func (n *Node) scheduleAfterRound(opener int, nonceAt, now time.Duration) {
 		n.scheduleExtraRound(now)
 	}
 	if schedule.foreignOpenAt > n.trusted.nonceAt {
-		// Otherwise the openers of overlapping rounds would each continue as the leader.
 		n.yieldToForeignRound(now)
-	}
-}
-
-// scheduleAfterExclusion follows the delivery of a round that gives time only to other members.
-func (n *Node) scheduleAfterExclusion(now time.Duration) {
-	// On a busy host the node has yielded to that round, so it draws again.
-	if !n.schedule.isExcluded || n.isBusy() {
-		n.schedule.isExcluded = true
-		start := n.getTakeoverStart(now)
-		if !n.isSmallGroup() && !n.isBusy() {
-			// If its round fails, this leaves time for a substitute round.
-			start = min(start, max(now, n.trusted.nonceAt+n.timing.roundInterval))
-		}
-		n.schedule.openAt = min(n.schedule.openAt, start+n.drawTakeoverDelay())
 	}
 }
 

@@ -23,7 +23,7 @@ type session struct {
 	roundID         evidence.Digest
 	// isReadingDue is true while the reading waits for the result of the next poll.
 	isReadingDue bool
-	// isDesignated exempts the round from the limit on the backlog. See findDesignatedSlot.
+	// isDesignated is true if the opener was designated when it asked for the nonce.
 	isDesignated bool
 
 	// admittedTag is the last of TagBundle, TagBundleEcho and TagBundleReady for which a message was admitted, or 0.
@@ -31,7 +31,9 @@ type session struct {
 	// bundle is the admitted bundle, or nil. If hasInterval, it is verified and yields interval.
 	bundle      *evidence.Bundle
 	hasInterval bool
-	interval    evidence.Interval
+	// refusedBundle is one that this host could not afford, or nil. It is verified only with its ready certificate.
+	refusedBundle *evidence.Bundle
+	interval      evidence.Interval
 	// earlyCertificate came on another connection than bundle. Its verification ended first.
 	earlyCertificate *CertificateMessage
 	// joinedCertificate arrived before bundle, and is verified with the message that holds that very pointer.
@@ -64,17 +66,22 @@ func (m *member) findAdmittingSession(digest evidence.Digest) *session {
 	return nil
 }
 
-func (n *Node) handleOpen(opener int, open *OpenMessage, now time.Duration) {
-	slot, isDesignated := n.findDesignatedSlot(opener, now)
-	if isDesignated {
-		n.schedule.usedSlot = slot
+// findRefusingSession returns the session that has refused the member's bundle with digest, or nil.
+func (m *member) findRefusingSession(digest evidence.Digest) *session {
+	for _, session := range []*session{m.session, m.previousSession} {
+		if session != nil && session.refusedBundle != nil && session.refusedBundle.Digest == digest {
+			return session
+		}
 	}
-	// This node can open a round beyond its budget, and then needs its own nonce in it. See needsSubstitute.
-	isAdmitted := isDesignated || n.openBudget.chargeMember(opener, n.schedule.leader, now) || opener == n.config.Self
-	if n.recordOpenRequest(opener, isAdmitted, now); !isAdmitted {
+	return nil
+}
+
+func (n *Node) handleOpen(opener int, open *OpenMessage, now time.Duration) {
+	isDesignated := n.takeDesignatedSlot(opener, now)
+	if !isDesignated && !n.openBudget.chargeMember(opener, n.schedule.leader, now) {
 		return
 	}
-	if !n.isSmallGroup() {
+	if !n.isSmallGroup() && (isDesignated || n.hasLeaderPriority(opener) || n.canAffordRound(n.getRoundCost())) {
 		n.recordForeignRound(opener, now, now)
 	}
 	var nonce []byte
@@ -113,7 +120,9 @@ func (n *Node) handlePath(opener int, path *PathMessage, now time.Duration) {
 		// Its time expires too soon for a node to wait for a round that may exclude it.
 		n.recordForeignRound(opener, session.nonceAt, now)
 	}
-	n.recordStep(opener, session, now)
+	if session.isDesignated || n.hasLeaderPriority(opener) || n.canAffordRound(n.getRoundCost()) {
+		n.recordStep(opener, session, now)
+	}
 	// After a stall the sample is old, but a poll is about to finish. With f faulty members the round needs this reading.
 	if session.isReadingDue = !n.hasRecentSample(now) && n.source.failureCount == 0; !session.isReadingDue {
 		n.sendReading(opener, session, now)
@@ -152,12 +161,8 @@ func (n *Node) admitBundle(peer int, bundle *evidence.Bundle) ([]evidence.Signat
 	if bundle.Opener != peer || !session.admitStep(evidence.TagBundle) {
 		return nil, false
 	}
-	maxBacklog := n.timing.takeoverAge
-	if session.isDesignated {
-		maxBacklog = n.config.MaxRoundAge
-	}
-	if peer != n.config.Self && !n.addRoundToBacklog(maxBacklog) {
-		n.load.refusedUntil = n.load.lastInputAt + n.config.MaxRoundAge
+	if !n.admitRoundWork(peer, session) {
+		session.refusedBundle = bundle
 		return nil, false
 	}
 	session.bundle = bundle
@@ -211,6 +216,13 @@ func (s *session) hasBundle(digest evidence.Digest) bool {
 
 func (n *Node) admitCertificate(opener int, certificate *CertificateMessage) ([]evidence.SignatureCheck, bool) {
 	member := &n.members[opener]
+	if session := member.findRefusingSession(certificate.BundleDigest); session != nil {
+		if certificate.Tag != evidence.TagBundleReady || !session.admitStep(certificate.Tag) || !n.admitFinishedRound() {
+			return nil, false
+		}
+		session.joinedCertificate = certificate
+		return n.config.Roster.GetRoundChecks(&evidence.Round{Bundle: session.refusedBundle, ReadyVotes: certificate.Votes}), true
+	}
 	session := member.findAdmittingSession(certificate.BundleDigest)
 	if session == nil && member.session != nil {
 		member.unmatchedCertificate = certificate
@@ -222,7 +234,12 @@ func (n *Node) admitCertificate(opener int, certificate *CertificateMessage) ([]
 }
 
 func (n *Node) handleCertificate(opener int, certificate *CertificateMessage, now time.Duration) {
-	session := n.members[opener].findAdmittingSession(certificate.BundleDigest)
+	member := &n.members[opener]
+	if session := member.findRefusingSession(certificate.BundleDigest); session != nil && session.joinedCertificate == certificate {
+		session.bundle, session.refusedBundle = session.refusedBundle, nil
+		session.interval, session.hasInterval = n.config.Roster.IntersectReadings(session.bundle.Readings)
+	}
+	session := member.findAdmittingSession(certificate.BundleDigest)
 	switch {
 	case session == nil:
 	case !session.hasInterval:
@@ -237,16 +254,15 @@ func (n *Node) handleCertificate(opener int, certificate *CertificateMessage, no
 	}
 }
 
-// deliverRound stores a verified round. Only a node whose nonce is in the round takes time from it.
+// deliverRound stores a verified round, and takes time from it once this node has bracketed its instant.
 func (n *Node) deliverRound(round *evidence.Round, now time.Duration) {
 	if !n.history.addRound(round, now) {
 		return
 	}
 	n.counters.DeliveredRounds++
-	n.members[round.Opener].openRequest = openRequest{}
 	if session := n.findSession(round.Bundle); session != nil {
 		n.adoptRound(round, session, now)
 	} else {
-		n.scheduleAfterExclusion(now)
+		n.recordOmittingRound(round, now)
 	}
 }

@@ -68,8 +68,13 @@ func (n *Node) isOffsetCanceled(newest checkpoint) bool {
 	case n.getSourceUncertainty() > claimedWidth+holdover.base.Project(newest.at, n.config.Drift).GetWidth()+maxOffsetTolerance:
 		// The round trip of a slow poll can hide a remainder.
 		return false
-	case !holdover.isCommon || holdover.settledAt == holdover.contradictedAt:
+	case !holdover.isCommon:
 		return holdover.offset.getMinMagnitude() <= claimedWidth/2+tolerance
+	case holdover.settledAt == holdover.contradictedAt:
+		// The offset can include the drift allowance of a long slew, within which only the counter's rate shows a remainder.
+		isPrecise := holdover.offset.getMaxMagnitude() <= claimedWidth+2*maxOffsetTolerance
+		return holdover.offset.getMinMagnitude() <= claimedWidth/2+tolerance &&
+			(isPrecise || keepsEarlierRate(n.trusted.checkpoints, holdover.origin, newest, maxOffsetTolerance))
 	case holdover.offset.getMinMagnitude() > tolerance:
 		return false
 	default:

@@ -164,13 +164,84 @@ func runFaultsDuringPartition(t *testing.T, startFault func(*host)) *simulation 
 }
 
 func TestGroupResumesAfterCounterFaultsDuringPartition(t *testing.T) {
-	for _, increment := range []time.Duration{0, time.Second} {
-		s := runFaultsDuringPartition(t, func(h *host) { h.freezeProcess(time.Second + time.Duration(h.index)*increment) })
-		s.runForDuration(10 * time.Minute)
-		_, err := s.hosts[0].checkTime()
-		knownbug.ExpectFailure(t, "F268", err)
-		s.expectServiceAfterReset()
+	s := runFaultsDuringPartition(t, func(h *host) { h.freezeProcess(time.Second) })
+	s.runForDuration(10 * time.Minute)
+	_, err := s.hosts[0].checkTime()
+	knownbug.ExpectFailure(t, "F268", err)
+	s.expectServiceAfterReset()
+}
+
+// No fault of the sources explains envelopes that miss each other.
+func TestGroupResumesAfterUnequalFreezesDuringPartition(t *testing.T) {
+	for name, startFault := range map[string]func(*host){
+		"all":        func(h *host) { h.freezeProcess(time.Second + time.Duration(h.index)*time.Second) },
+		"50ms apart": func(h *host) { h.freezeProcess(time.Second + time.Duration(h.index)*50*time.Millisecond) },
+		"with a reboot": func(h *host) {
+			if h.index == 2 {
+				restartHosts([]*host{h}, true)
+			} else if h.index < 2 {
+				h.freezeProcess(time.Second + time.Duration(h.index)*time.Second)
+			}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := runFaultsDuringPartition(t, startFault)
+			s.expectRecovery(3 * repairDelay)
+			s.expectService(time.Minute)
+		})
 	}
+}
+
+func TestCounterFaultsDoNotLegitimizeCommonJump(t *testing.T) {
+	t.Run("one with the jump", func(t *testing.T) {
+		runFaultsDuringPartition(t, func(h *host) {
+			if h.setSourceOffset(time.Second); h.index == 0 {
+				h.freezeProcess(2 * time.Second)
+			}
+		}).expectRefusal(time.Minute)
+	})
+	t.Run("all after it", func(t *testing.T) {
+		s := startGroupWithRates(t, 4, narrowSource, 10e-6)
+		setSourceOffsets(s.hosts, time.Second)
+		s.runForDuration(refusalDelay)
+		for index, host := range s.hosts {
+			host.freezeProcess(time.Duration(1+index) * time.Second)
+			s.expectRefusal(20 * time.Second)
+		}
+	})
+}
+
+// rebootAllButOne stops all machines for outage, calls change, and starts them without the last.
+func (s *simulation) rebootAllButOne(outage time.Duration, change func()) {
+	for _, host := range s.hosts[:len(s.hosts)-1] {
+		state := host.node.ExportState()
+		s.scheduleEvent(outage, func() { host.startWithState(state, true) })
+	}
+	s.stopHosts(s.hosts)
+	change()
+	s.runForDuration(outage + time.Millisecond)
+}
+
+func startGroupWithOneWrongSource(t *testing.T, offset time.Duration) *simulation {
+	t.Helper()
+	s := startGroupWithRates(t, 4, narrowSource, 10e-6)
+	s.hosts[0].setSourceOffset(offset)
+	s.expectService(time.Minute)
+	return s
+}
+
+func TestSourceThatWasAheadCountsAfterRepairDuringShortOutage(t *testing.T) {
+	s := startGroupWithOneWrongSource(t, time.Hour)
+	s.rebootAllButOne(10*time.Minute, func() { s.hosts[0].setSourceOffset(0) })
+	s.expectRecovery(repairDelay)
+	s.expectService(10 * time.Second)
+}
+
+// The nodes see the same as if the source had been repaired during an outage of 70 minutes.
+func TestSourcesThatJoinAWrongOneDuringARebootAreRefused(t *testing.T) {
+	s := startGroupWithOneWrongSource(t, time.Hour)
+	s.rebootAllButOne(10*time.Minute, func() { setSourceOffsets(s.hosts, time.Hour) })
+	s.expectRefusal(10 * time.Minute)
 }
 
 // The nodes see the same as in TestGroupResumesAfterCounterFaultsDuringPartition with equal freezes.

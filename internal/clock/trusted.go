@@ -148,7 +148,7 @@ func (n *Node) updateServedTime(now time.Duration) {
 	if !hasRounds {
 		return
 	}
-	if n.isSmallGroup() && !n.hasBadCounter(now) && !n.isInLeap(now) {
+	if !n.hasBadCounter(now) && !n.isInLeap(now) {
 		if narrowed, isNarrowed := n.computeNarrowedTime(estimate, validUntil, now); isNarrowed {
 			if n.disputesEstimate(narrowed, now) {
 				n.recordDispute()
@@ -175,6 +175,11 @@ func (n *Node) recordDispute() {
 
 // dropRounds ends the service until the node adopts a round.
 func (n *Node) dropRounds() { n.trusted = trustedTime{knownTime: n.trusted.knownTime} }
+
+// isRoundOlder reports whether the newest round may be older than age, or there is none.
+func (n *Node) isRoundOlder(age, now time.Duration) bool {
+	return n.trusted.round == nil || now-n.trusted.nonceAt > age
+}
 
 // getTimeWidth returns the width of trusted time, or 0 without a round.
 func (n *Node) getTimeWidth(now time.Duration) time.Duration {
