@@ -13,6 +13,8 @@ import (
 func abandonLocks(m *member) {
 	const interval, bulletinOverhead = 4 * time.Second, 256
 	body := make([]byte, m.roster.Limits.WindowBytes/chain.MaxBatchCount-bulletinOverhead)
+	// A window for every honest member takes far longer than a stamp, and adjustLead would need five attempts to find that out.
+	m.roundLead.Store(int64(voteTimeout))
 	takeOverChain(m, interval, func(c *ownChain, head evidence.Head) {
 		var batches []evidence.Entry
 		for offset := range uint64(chain.MaxBatchCount) {
