@@ -30,12 +30,13 @@ type failedItem struct {
 // voteTimeout runs from the departure of a block, and applies to those that leave before expiresAt.
 type voteTimeout struct{ length, expiresAt time.Duration }
 
-// getTimeout returns 0 unless an item of sender has recently failed for lack of a vote that came later.
+// getTimeout returns how long the group would wait for a certificate, if the faulty voters were silent instead.
+// It is longer if an item of sender has recently failed for lack of a vote that came later.
 func (l *lateVotes) getTimeout(sender int) time.Duration {
 	if timeout := l.timeouts[sender]; l.member.Now.Counter < timeout.expiresAt {
-		return timeout.length
+		return max(timeout.length, l.member.RelayTimeout)
 	}
-	return 0
+	return l.member.RelayTimeout
 }
 
 // recordQuorum follows a quorum for an item of sender, which came after the usual end of its tally.
