@@ -83,8 +83,7 @@ func newRoles(config Config, heads []evidence.Head, locks durable.Locks, now Now
 	r.voter = voter.NewVoter(r.state, voter.Ports{IsVoting: r.isVoting, IsGroupRelay: r.isActingRelay, PassVote: r.passVote})
 	r.election = election.New(member, election.Ports{
 		Lottery: config.Lottery, CanVote: r.canVote, MayDraw: r.canRelay, IsExposed: r.isExposed,
-		AskWitnesses: func() []evidence.Entry { return r.sender.AskWitnesses() },
-		IsWitnessing: func() bool { return r.witness.IsWaiting() },
+		AskWitnesses: func(asksAll bool) []evidence.Entry { return r.sender.AskWitnesses(asksAll) },
 	})
 	r.witness = witness.New(member, witness.Ports{
 		Chains: r.state, Election: r.election, SelectEchoable: r.voter.SelectEchoable, IsExposed: r.isExposed,

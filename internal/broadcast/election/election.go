@@ -30,10 +30,8 @@ type Ports struct {
 	CanVote, MayDraw func() bool
 	// IsExposed reports whether member is known to be faulty.
 	IsExposed func(member int) bool
-	// AskWitnesses submits this member's oldest undelivered entries to all peers, and returns them.
-	AskWitnesses func() []evidence.Entry
-	// IsWitnessing reports whether this member times the entries of another sender.
-	IsWitnessing func() bool
+	// AskWitnesses submits this member's oldest undelivered entries to random peers, or to all if asksAll, and returns them.
+	AskWitnesses func(asksAll bool) []evidence.Entry
 }
 
 // Election decides when this member asks for another relay.

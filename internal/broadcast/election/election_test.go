@@ -23,10 +23,9 @@ type testedElection struct {
 	*roletest.Fixture
 	*Election
 	// cannotDraw stops votes and tickets, and isBehind only the tickets.
-	cannotDraw, isBehind  bool
-	isWitnessing          bool
-	exposed               []int
-	verifyCount, askCount int
+	cannotDraw, isBehind               bool
+	exposed                            []int
+	verifyCount, askCount, askAllCount int
 	// transferTime delays the reply to a padded probe.
 	transferTime time.Duration
 	// agreed is the last term that the peers have started.
@@ -58,11 +57,12 @@ func newTestedElection(t *testing.T, memberCount int) *testedElection {
 	e.Election = New(e.Member, Ports{
 		Lottery: e, CanVote: func() bool { return !e.cannotDraw }, MayDraw: func() bool { return !e.cannotDraw && !e.isBehind },
 		IsExposed: func(member int) bool { return slices.Contains(e.exposed, member) },
-		AskWitnesses: func() []evidence.Entry {
-			e.askCount++
+		AskWitnesses: func(asksAll bool) []evidence.Entry {
+			if e.askCount++; asksAll {
+				e.askAllCount++
+			}
 			return nil
 		},
-		IsWitnessing: func() bool { return e.isWitnessing },
 	})
 	return e
 }

@@ -17,7 +17,7 @@ const changeInterval, changeBurst = 10 * time.Second, 4
 type omissions struct {
 	// isOmitted is true while this member complains as a sender. isOmissionDeferred is true while that waits for the result of a probe.
 	isOmitted, isOmissionDeferred bool
-	// hasAskedWitnesses is true from a report of this member that has asked them until its entries make progress.
+	// hasAskedWitnesses is true from a report of this member that has asked all peers until its entries make progress.
 	hasAskedWitnesses bool
 	// hasReported is true from its first report until the relay serves this member.
 	hasReported bool
@@ -52,17 +52,15 @@ func (e *Election) ReportOmission() {
 	}
 	e.isOmitted = true
 	e.terms.sendComplaint()
-	// Asking costs 2n messages, and the witnesses of another late sender replace a relay that omits both.
-	if !e.hasReported && e.ports.IsWitnessing() {
-		e.hasReported = true
-		return
-	}
 	var witnessTime time.Duration
 	if member.SpreadTime == 0 {
-		allowance, _, maxExcess := e.GetWitnessTimeouts(e.ports.AskWitnesses())
-		witnessTime = allowance + maxExcess
+		allowance, _, maxExcess := e.GetWitnessTimeouts(e.ports.AskWitnesses(e.hasReported))
+		if witnessTime = allowance + maxExcess; !e.hasReported {
+			witnessTime += e.monitor.getStepAllowance() + e.monitor.getMaxExcess()
+		}
 	}
-	e.hasReported, e.hasAskedWitnesses, e.fallbackAt = true, true, min(e.fallbackAt, member.Now.Counter+witnessTime)
+	// Asking all peers costs 2n messages for each late sender, so the first report asks a few, and the next late step all.
+	e.hasReported, e.hasAskedWitnesses, e.fallbackAt = true, e.hasReported, min(e.fallbackAt, member.Now.Counter+witnessTime)
 }
 
 // WithdrawOmission follows a certificate of the relay for this member.

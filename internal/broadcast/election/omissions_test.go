@@ -51,12 +51,12 @@ func TestSenderAsksNoWitnessesWhileTheCycleIsLate(t *testing.T) {
 	roletest.RequireEqual(t, "count of submissions to witnesses", e.askCount, 0)
 }
 
-func TestSenderThatIsAWitnessAsksOneStepLater(t *testing.T) {
+func TestSenderAsksAllPeersOneStepAfterItsFirstWitnesses(t *testing.T) {
 	e := startElection(t)
-	e.isWitnessing = true
 	e.RecordStep(true)
 	timeout := e.measureTimeout()
-	roletest.RequireEqual(t, "count of submissions to witnesses after one step", e.askCount, 0)
+	roletest.RequireEqual(t, "count of submissions to witnesses after one step", e.askCount, 1)
+	roletest.RequireEqual(t, "count of submissions to all peers after one step", e.askAllCount, 0)
 	e.runFor(2 * timeout)
-	roletest.RequireEqual(t, "count of submissions to witnesses after three steps", e.askCount, 1)
+	roletest.RequireEqual(t, "count of submissions to all peers after three steps", e.askAllCount, 1)
 }

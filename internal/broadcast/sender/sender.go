@@ -161,8 +161,10 @@ func (s *Sender) startProposal(subject evidence.Entry) {
 // SetRelay follows each change of the group's relay.
 func (s *Sender) SetRelay(relay int) { s.submitter.setRelay(relay) }
 
-// AskWitnesses submits the oldest undelivered entries to all peers, and returns them.
-func (s *Sender) AskWitnesses() []evidence.Entry { return s.submitter.askWitnesses() }
+// AskWitnesses submits the oldest undelivered entries to random peers, or to all if asksAll, and returns them.
+func (s *Sender) AskWitnesses(asksAll bool) []evidence.Entry {
+	return s.submitter.askWitnesses(asksAll)
+}
 
 // HandleBlock precedes all other handling of a block of relay.
 func (s *Sender) HandleBlock(relay int) {

@@ -18,8 +18,9 @@ const (
 	omittedAttemptCount = 2
 	// selfRelayLifetimeCount is the number of block lifetimes after which a sender that relays for itself tries the group's relay again.
 	selfRelayLifetimeCount = 5
-	// steadyWitnessCount is the number of random peers that get each submission for some time after a late one.
-	steadyWitnessCount = 2
+	// lateWitnessCount is the number of random peers that get a late entry with each block. One gets each other submission for
+	// some time after that. More would exceed the rates of the few witnesses that a faulty relay must serve.
+	lateWitnessCount = 2
 	// witnessByteTime is the time for each byte after which other witnesses may get the same entries.
 	witnessByteTime = 250 * time.Nanosecond
 )
@@ -110,10 +111,28 @@ func (s *submitter) sendSubmission(submit wire.Submit) {
 		s.ports.Relay.HandleSubmit(s.member.Self, new(submit))
 	case s.relay != local.NoMember:
 		s.member.Send(s.relay, new(submit))
-		if len(submit.Entries) > 0 && s.isWitnessed() {
-			s.member.SendToRandomPeers(steadyWitnessCount, &wire.Submit{Entries: listOldestEntries(s.pipeline.proposals)})
+		if unlocked := s.listUnlocked(); len(submit.Entries) > 0 && len(unlocked) > 0 && s.isWitnessed() {
+			s.sendToWitnesses(1, listOldestEntries(unlocked))
 		}
 	}
+}
+
+// sendToWitnesses submits entries to count random peers other than the relay. It may draw one twice.
+func (s *submitter) sendToWitnesses(count int, entries []evidence.Entry) {
+	for range count {
+		if peer, found := s.member.PickPeer(func(peer int) bool { return peer != s.relay }); found {
+			s.member.Send(peer, &wire.Submit{Entries: entries})
+		}
+	}
+}
+
+// listUnlocked returns the proposals from the first that has had no echo certificate.
+func (s *submitter) listUnlocked() []*proposal {
+	proposals := s.pipeline.proposals
+	for len(proposals) > 0 && proposals[0].wasLocked {
+		proposals = proposals[1:]
+	}
+	return proposals
 }
 
 func (s *submitter) isWitnessed() bool {
@@ -124,14 +143,13 @@ func (s *submitter) isWitnessed() bool {
 // or the relay may ignore them. A sender whose window is full has no further submission with which to do that.
 func (s *submitter) replaceWitnesses() {
 	const overdueCycleCount = 3
-	member, now := s.member, s.member.Now.Counter
-	index := slices.IndexFunc(s.pipeline.proposals, func(pending *proposal) bool { return !pending.wasLocked })
-	if index < 0 || !s.isWitnessed() || now-s.pipeline.proposals[index].proposedAt < overdueCycleCount*member.CycleTime {
+	member, now, unlocked := s.member, s.member.Now.Counter, s.listUnlocked()
+	if len(unlocked) == 0 || !s.isWitnessed() || now-unlocked[0].proposedAt < overdueCycleCount*member.CycleTime {
 		return
 	}
 	if s.witnessedUntil = max(s.witnessedUntil, now+member.Timing.AnswerWindow/2); now >= s.nextWitnessesAt {
-		entries := listOldestEntries(s.pipeline.proposals[index:])
-		member.SendToRandomPeers(steadyWitnessCount, &wire.Submit{Entries: entries})
+		entries := listOldestEntries(unlocked)
+		s.sendToWitnesses(lateWitnessCount, entries)
 		s.nextWitnessesAt = now + time.Duration(chain.SumEntrySizes(entries))*witnessByteTime
 	}
 }
@@ -148,16 +166,20 @@ func listOldestEntries(proposals []*proposal) (entries []evidence.Entry) {
 	return entries
 }
 
-// askWitnesses submits the oldest entries to all peers, and returns them. A relay that serves this member only
+// askWitnesses submits the oldest entries to random peers or to all, and returns them. A relay that serves this member only
 // then would delay every batch, so random witnesses get the next ones too, and each complains if its batch is late.
-func (s *submitter) askWitnesses() []evidence.Entry {
+func (s *submitter) askWitnesses(asksAll bool) []evidence.Entry {
 	entries := listOldestEntries(s.pipeline.proposals)
 	if len(entries) == 0 || s.isRelayingItself {
 		return nil
 	}
 	s.witnessedUntil = s.member.Now.Counter + local.ComputeBackoff(s.member.RelayTimeout, 2*s.omissionCount, time.Hour)
 	s.omissionCount++
-	s.member.Send(local.AllPeers, &wire.Submit{Entries: entries})
+	if asksAll {
+		s.member.Send(local.AllPeers, &wire.Submit{Entries: entries})
+	} else {
+		s.sendToWitnesses(lateWitnessCount, entries)
+	}
 	return entries
 }
 

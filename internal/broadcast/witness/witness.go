@@ -72,8 +72,11 @@ type Witness struct {
 
 // New returns a Witness without waits.
 func New(member *local.Member, ports Ports) *Witness {
+	rates := ratelimit.NewFairShare(member.Roster.GetMemberCount(), 1, 1)
+	// With a longer interval, all senders would use their shares at once, and then wait for the next repayment.
+	rates.RepayInterval = member.Timing.MinCycleTime
 	return &Witness{
-		member: member, ports: ports, rates: ratelimit.NewFairShare(member.Roster.GetMemberCount(), 1, 1), deadline: local.Never,
+		member: member, ports: ports, rates: rates, deadline: local.Never,
 		excesses:      make([]time.Duration, member.Roster.GetMemberCount()),
 		selfProposals: map[int]*wire.SelfProposal{}, reportedRounds: map[int]evidence.Time{},
 	}
@@ -133,9 +136,6 @@ func (w *Witness) tryForward(relay, sender int, entries []evidence.Entry) bool {
 func (w *Witness) isDelivered(running *wait) bool {
 	return chain.IsObsolete(w.ports.Chains.GetDeliveredHead(running.sender), running.entries[len(running.entries)-1])
 }
-
-// IsWaiting reports whether this member times the entries of another sender.
-func (w *Witness) IsWaiting() bool { return len(w.waits) > 0 }
 
 // ExcusePause removes a time in which this member did not run from its waits.
 func (w *Witness) ExcusePause(length time.Duration) {

@@ -15,7 +15,7 @@ import (
 // The relay takes the entries of the f busiest senders only from the other honest members, which thus have no cause to complain.
 func TestRelayThatServesSendersOnlyThroughSomeWitnessesStarvesNone(t *testing.T) {
 	t.Parallel()
-	const maxP99 = 400 * time.Millisecond
+	const maxP99 = 150 * time.Millisecond
 	f, recorder := startFailoverTrial(t)
 	recorder.measureFor(200 * time.Millisecond)
 	usual, relay, victims := recorder.getPercentile(99), f.getRelayHost(), f.senders[:f.roster.GetFaultBound()]
