@@ -50,3 +50,12 @@ The period and the size limit now end a file only where each chain has a certifi
 where overlapping runs exceed 7 MiB, beside a gap that a node has refilled, after a review has removed a certificate, and in files of earlier releases.
 Closing those cases needs stored links without payloads, which every read, proof and fetch would have to handle.
 The cost: two copies of a history with different certificates can have other bounds, so a backup that merges them has some records twice.
+
+## When a member's list of missing links is final
+
+A recovery declares the links lost that all members list. On starved hosts, two races followed an import into a closed epoch (K254). Four processes on two cores each met one or both.
+
+- During a rebuild of the index the list omitted holes, which then stayed undeclared. It now has every link, and counts as provisional.
+- A member with the first links of a run and a peer with the rest both listed the first ones. The list is now provisional until no peer offers the next link of such a run.
+
+Four such processes then passed. With retired keys, a trace also took a silent peer for one without a proof. A node that is not live now waits for each member outside `restore_without`.

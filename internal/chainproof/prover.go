@@ -122,18 +122,24 @@ func (p *Prover) runSearch(ctx context.Context, epoch *Epoch, heights map[int]ui
 		s.askPeers(ctx, rand.Perm(peerCount))
 		epoch.witnesses = witnesses{peers: s.lastWitnesses, searchTime: time.Since(startedAt)}
 	}
+	result.hasAnswered = func(peer int) bool { return s.hasReplied[peer] && !s.isPending[peer] }
 	return s.hasAdvanced
 }
 
 // SelectProven returns links without each sender that has an unproven one up to its height in ends. No node serves a link above that.
-func (p *Prover) SelectProven(ctx context.Context, epoch *Epoch, links []evidence.Delivery, ends []evidence.Position) []evidence.Delivery {
+// A peer for which hasAnswered is false may still prove the others.
+func (p *Prover) SelectProven(
+	ctx context.Context, epoch *Epoch, links []evidence.Delivery, ends []evidence.Position,
+) (proven []evidence.Delivery, hasAnswered func(peer int) bool) {
 	heights, isUnproven := map[int]uint64{}, map[int]bool{}
 	for _, link := range links {
 		if ready := link.Ready; ready.Height <= ends[ready.Sender].Height {
 			heights[ready.Sender] = ready.Height
 		}
 	}
-	expected := p.FindDigests(ctx, epoch, heights)
+	result := &findings{digests: map[int]evidence.Digest{}, isTracing: epoch.RequiresTrace, hasAnswered: func(int) bool { return false }}
+	p.runSearches(ctx, epoch, heights, result)
+	expected, isDecided := result.digests, len(result.digests) == len(heights)
 	for _, link := range slices.Backward(links) {
 		if ready := link.Ready; ready.Digest == expected[ready.Sender] {
 			expected[ready.Sender] = ready.Predecessor
@@ -141,5 +147,6 @@ func (p *Prover) SelectProven(ctx context.Context, epoch *Epoch, links []evidenc
 			isUnproven[ready.Sender] = true
 		}
 	}
-	return slices.DeleteFunc(slices.Clone(links), func(link evidence.Delivery) bool { return isUnproven[link.Ready.Sender] })
+	proven = slices.DeleteFunc(slices.Clone(links), func(link evidence.Delivery) bool { return isUnproven[link.Ready.Sender] })
+	return proven, func(peer int) bool { return isDecided || result.hasAnswered(peer) }
 }

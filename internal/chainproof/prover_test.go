@@ -72,7 +72,8 @@ func newFixture(t *testing.T, genuine []evidence.Delivery, stores ...[]evidence.
 
 func (f *fixture) requireProvenCount(t *testing.T, links []evidence.Delivery, expected int) {
 	t.Helper()
-	if count := len(f.prover.SelectProven(t.Context(), f.epoch, links, f.heads)); count != expected {
+	proven, _ := f.prover.SelectProven(t.Context(), f.epoch, links, f.heads)
+	if count := len(proven); count != expected {
 		t.Fatalf("%d links from height %d on are proven, expected %d", count, links[0].Ready.Height, expected)
 	}
 }

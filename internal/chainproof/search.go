@@ -28,6 +28,8 @@ type findings struct {
 	confirmedSince evidence.Time
 	// isTracing is true if the first query of a search already asks for the entries above the targets.
 	isTracing bool
+	// hasAnswered reports whether peer has replied to all queries of the last search.
+	hasAnswered func(peer int) bool
 }
 
 // search is one turn of runSearches.

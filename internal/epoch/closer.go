@@ -51,10 +51,9 @@ type Config struct {
 	SkippedPeers []int
 	// ListMissingLinks returns the links of all epochs that the member lacks. If isBehind, those include all above its heads.
 	// IntersectLosses returns those that each of lists has. Only a recovery calls them.
-	ListMissingLinks func(isBehind bool) []evidence.Loss
-	// SearchOwnFiles, if not nil, precedes each ListMissingLinks. It does not wait, and reports whether that list may still shrink.
-	SearchOwnFiles  func() (isSearching bool)
-	IntersectLosses func(lists ...[]evidence.Loss) []evidence.Loss
+	// isSearching is true if that list may still shrink.
+	ListMissingLinks func(isBehind bool) (missing []evidence.Loss, isSearching bool)
+	IntersectLosses  func(lists ...[]evidence.Loss) []evidence.Loss
 }
 
 // Outgoing is a message and its destination, which is never this member.
@@ -274,8 +273,7 @@ func (c *Closer) sendMessage(to int, message Message) {
 func (c *Closer) sendStatus(status *Status) {
 	status.PreparedBallot, status.Reason = c.report.GetBallot(), c.report.getReason()
 	if c.describeChains(status); status.Reason == ReasonRecovery {
-		status.IsSearching = c.SearchOwnFiles != nil && c.SearchOwnFiles()
-		status.MissingLinks = c.ListMissingLinks(c.senders == nil)
+		status.MissingLinks, status.IsSearching = c.ListMissingLinks(c.senders == nil)
 	}
 	for index := range c.peers {
 		c.peers[index].hasReport = false

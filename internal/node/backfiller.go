@@ -232,7 +232,7 @@ func (b *backfiller) fetchExpectedChains(
 		if err != nil || !b.node.pinLogs[part.File.Roster.Epoch].RequiresProofs() {
 			return links, err
 		}
-		if links = b.prover.SelectProven(ctx, b.proofEpochs[part], links, part.GetRetainedHeads()); slices.ContainsFunc(links, isNext) {
+		if links, _ = b.prover.SelectProven(ctx, b.proofEpochs[part], links, part.GetRetainedHeads()); slices.ContainsFunc(links, isNext) {
 			return links, nil
 		}
 	}

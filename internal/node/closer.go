@@ -66,8 +66,11 @@ func newCloserDriver(node *Node, part *history.Part) *closerDriver {
 	config := epoch.Config{RosterFile: part.File, Self: node.self, Signer: key, Lottery: election.NewLottery(node.roster, node.self, key)}
 	config.GetPin = node.pinLogs[node.roster.Epoch].GetRoot
 	config.SkippedPeers, config.IntersectLosses = node.listSkippedPeers(), history.IntersectLosses
-	config.ListMissingLinks = func(isBehind bool) []evidence.Loss { return reconfig.ListMissingLinks(node.history, isBehind) }
-	config.SearchOwnFiles = func() bool { return node.repairs.RequestAdoption() }
+	config.ListMissingLinks = func(isBehind bool) ([]evidence.Loss, bool) {
+		isPending := node.repairs.RequestAdoption()
+		missing, isProvisional := reconfig.ListMissingLinks(node.history, isBehind)
+		return missing, isPending || isProvisional
+	}
 	config.StoreLinks = func(links []evidence.Delivery) bool {
 		err := part.StorePreparedLinks(links)
 		if err != nil {

@@ -16,15 +16,9 @@ import (
 
 // newRepairLoop connects the repair of holes with n.
 func (n *Node) newRepairLoop() *repair.Loop {
-	var peers []int
-	for peer := range n.roster.Members {
-		if peer != n.self && !slices.Contains(n.listSkippedPeers(), peer) {
-			peers = append(peers, peer)
-		}
-	}
 	parts := n.history.ListParts()
 	return repair.NewLoop(n.roster, repair.Config{
-		Parts: parts[:min(n.roster.Epoch, uint64(len(parts)))], Peers: peers, NewFetch: n.newFetchFunc,
+		Parts: parts[:min(n.roster.Epoch, uint64(len(parts)))], Peers: n.listAwaitedPeers(), NewFetch: n.newFetchFunc,
 		NewAdoption: n.newAdoption, GetHealth: n.GetHealth, Logger: n.logger,
 		AskPeer: func(ctx context.Context, peer int, query []byte) []byte {
 			return n.queries.fetchAnswer(ctx, peer, kindPossessionQuery, query)
@@ -45,9 +39,18 @@ func (n *Node) newRepairLoop() *repair.Loop {
 	})
 }
 
+// listAwaitedPeers returns the peers outside restore_without.
+func (n *Node) listAwaitedPeers() (peers []int) {
+	for peer := range n.roster.Members {
+		if peer != n.self && !slices.Contains(n.listSkippedPeers(), peer) {
+			peers = append(peers, peer)
+		}
+	}
+	return peers
+}
+
 // newAdoption checks the links of a file as it would a peer's. A marked restore waits for archive_dir, which may have the only copy.
 func (n *Node) newAdoption(part *history.Part) store.Adoption {
-	prover, epoch := n.backfiller.prover, n.backfiller.proofEpochs[part]
 	adoption := store.Adoption{
 		Now: evidence.Time(time.Now().UnixNano()), AddProcessors: n.service.environment.AddProcessors,
 		WaitsForAccess: n.superblock.IsCopy(),
@@ -55,10 +58,21 @@ func (n *Node) newAdoption(part *history.Part) store.Adoption {
 	}
 	if n.pinLogs[part.File.Roster.Epoch].RequiresProofs() {
 		adoption.SelectProven = func(ctx context.Context, links []evidence.Delivery) []evidence.Delivery {
-			return prover.SelectProven(ctx, epoch, links, part.GetRetainedHeads())
+			return n.selectProven(ctx, part, links)
 		}
 	}
 	return adoption
+}
+
+// selectProven waits for every peer while the node is not live: after a restore, one backup may have the only proof of links.
+func (n *Node) selectProven(ctx context.Context, part *history.Part, links []evidence.Delivery) []evidence.Delivery {
+	for {
+		proven, hasAnswered := n.backfiller.prover.SelectProven(ctx, n.backfiller.proofEpochs[part], links, part.GetRetainedHeads())
+		isAwaited := slices.ContainsFunc(n.listAwaitedPeers(), func(peer int) bool { return !hasAnswered(peer) })
+		if len(proven) == len(links) || !isAwaited || n.GetHealth().Live || !wait.ForDuration(ctx, minBackfillTimeout) {
+			return proven
+		}
+	}
 }
 
 // isOnBranch repeats the comparison of links until enough peers have answered, since the store refuses a file for good.

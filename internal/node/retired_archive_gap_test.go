@@ -8,7 +8,6 @@ import (
 
 	"github.com/hillcrest-clearing/quorate/evidence"
 	"github.com/hillcrest-clearing/quorate/internal/history"
-	"github.com/hillcrest-clearing/quorate/internal/testkit/knownbug"
 	"github.com/hillcrest-clearing/quorate/internal/testkit/testroster"
 )
 
@@ -182,24 +181,23 @@ func TestImportKeepsARunThatABackupCompletesBetweenTwoFiles(t *testing.T) {
 					c.closeFirstEpoch(links[44])
 				}
 				c.startRestoredNodes()
-				if isClosed {
-					knownbug.ReportRace(t, "K254", c.checkDeclaredLosses(44, losses))
-				} else {
-					c.requireLosses(c.hosts, 44, losses...)
-				}
+				c.requireLosses(c.hosts, 44, losses...)
 			})
 		}
 	}
 }
 
-// checkDeclaredLosses returns an error unless the recovery has declared exactly the sequences of expected lost, up to lastSequence.
-func (c *cluster) checkDeclaredLosses(lastSequence uint64, expected []evidence.SequenceRange) error {
-	c.waitForRecovery(c.hosts...)
-	for sequence := uint64(1); sequence <= lastSequence; sequence++ {
-		isLossExpected := slices.ContainsFunc(expected, func(each evidence.SequenceRange) bool { return each.Contains(sequence) })
-		if _, err := c.hosts[3].history.GetRecord(0, sequence); history.IsLoss(err) != isLossExpected {
-			return fmt.Errorf("sequence %d has the error %q, expected the losses %v", sequence, fmt.Sprint(err), expected)
-		}
-	}
-	return nil
+func TestRetiredEpochWaitsForTheOnlyBackupThatProvesItsFiles(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 4)
+	links, _ := c.buildLongChain(30)
+	c.archiveLinks(c.hosts[3], links[:25])
+	c.storeSkippedChain(c.hosts[2], links[20:])
+	c.closeFirstEpoch(links[29], "node-1", "node-2")
+	c.hosts[2].droppedKind.Store(uint32(KindBackfill))
+	c.startRestoredNodes()
+	c.waitUntil("a quorum", func() bool { return c.hosts[3].GetHealth().HasQuorum })
+	time.Sleep(15 * time.Second) // The queries time out.
+	c.hosts[2].droppedKind.Store(0)
+	c.requireNoError(c.checkNoLoss())
 }

@@ -3,21 +3,36 @@
 package reconfig
 
 import (
+	"slices"
+
 	"github.com/hillcrest-clearing/quorate/evidence"
 	"github.com/hillcrest-clearing/quorate/internal/history"
 )
 
 // ListMissingLinks is epoch.Config.ListMissingLinks. A member stays behind if no backup has the links above its heads.
-func ListMissingLinks(stored *history.History, isBehind bool) []evidence.Loss {
-	missing, part := stored.ListMissingLinks(), stored.GetLastPart()
-	if !isBehind {
-		return missing
+// During a rebuild the list would omit holes, so it has every link instead, and is provisional.
+func ListMissingLinks(stored *history.History, isBehind bool) (missing []evidence.Loss, isProvisional bool) {
+	parts := stored.ListParts()
+	isRebuilding := func(part *history.Part) bool { return part.Store.IsRebuilding() }
+	isProvisional = slices.ContainsFunc(parts, isRebuilding)
+	missing = stored.ListMissingLinks()
+	if isProvisional = isProvisional || slices.ContainsFunc(parts, isRebuilding); isProvisional {
+		missing = nil
+		for _, part := range parts {
+			missing = appendLinksAbove(missing, part, make([]evidence.Head, part.File.Roster.GetMemberCount()))
+		}
+	} else if part := stored.GetLastPart(); isBehind {
+		missing = appendLinksAbove(missing, part, part.Store.GetHeads())
 	}
-	for member, head := range part.Store.GetHeads() {
+	return history.MergeLosses(missing), isProvisional
+}
+
+func appendLinksAbove(missing []evidence.Loss, part *history.Part, heads []evidence.Head) []evidence.Loss {
+	for member, head := range heads {
 		missing = append(missing, evidence.Loss{
 			Epoch: part.File.Roster.Epoch, Sender: part.File.Roster.Members[member].Name,
 			After: head.Position, LastHeight: evidence.MaxSequence, LastSequence: evidence.MaxSequence,
 		})
 	}
-	return history.MergeLosses(missing)
+	return missing
 }

@@ -93,7 +93,7 @@ type epoch struct {
 	claimCount int
 	// isExhausted is true while the peers supply none of the last links that the closed part lacks.
 	isExhausted atomic.Bool
-	// isAdopted is true if the last adoptRemainingFiles has found no file that fits.
+	// isAdopted is true if the last adoptRemainingFiles has found no file that fits, and no run that a peer may complete.
 	isAdopted atomic.Bool
 }
 

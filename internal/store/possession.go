@@ -94,8 +94,7 @@ func isAccessError(err error) bool {
 func (s *Store) isPermanentDamage(readError error) bool {
 	mayReturn := isAccessError(readError) || errors.Is(readError, periodfile.ErrMissing) ||
 		errors.Is(readError, errNoDirectory) || errors.Is(readError, errUnchecked)
-	isRebuilding := slices.ContainsFunc(append(s.listOlderStores(), s), func(each *Store) bool { return each.damage.isIndexDamaged.Load() })
-	return errors.Is(readError, errDeclaredLost) || errors.Is(readError, ErrDamaged) && !mayReturn && !isRebuilding
+	return errors.Is(readError, errDeclaredLost) || errors.Is(readError, ErrDamaged) && !mayReturn && !s.IsRebuilding()
 }
 
 // listUnsuppliedLinks lists the link of sender at height as damaged, with the later ones in a period file of which nothing is
@@ -129,6 +128,26 @@ func (s *Store) ListDamagedLinks(maxCount int) (missing []evidence.Loss) {
 		}
 	}
 	return missing
+}
+
+// ListBrokenRuns returns, by sender, the height of each link that may lack only the further links of its run, up to a certificate.
+func (s *Store) ListBrokenRuns() map[int][]uint64 {
+	heights := map[int][]uint64{}
+	for _, hole := range s.ListDamage() {
+		loss, isKnown := s.describeHole(hole)
+		if isKnown && hole.LastHeight == s.GetHead(hole.Sender).Height {
+			heights[hole.Sender] = append(heights[hole.Sender], hole.LastHeight)
+		}
+		if isKnown && loss.After.Height < hole.FirstHeight-1 {
+			heights[hole.Sender] = append(heights[hole.Sender], hole.FirstHeight-1)
+		}
+	}
+	return heights
+}
+
+// IsRebuilding reports whether an index is being rebuilt. Until that ends, the store cannot tell which links it lacks.
+func (s *Store) IsRebuilding() bool {
+	return slices.ContainsFunc(append(s.listOlderStores(), s), func(each *Store) bool { return each.damage.isIndexDamaged.Load() })
 }
 
 func (s *Store) describeHole(hole Hole) (_ evidence.Loss, isKnown bool) {
