@@ -13,6 +13,7 @@ import (
 
 	"github.com/hillcrest-clearing/quorate/evidence"
 	"github.com/hillcrest-clearing/quorate/internal/checkpointstore"
+	"github.com/hillcrest-clearing/quorate/internal/disk"
 	"github.com/hillcrest-clearing/quorate/internal/report"
 	"github.com/hillcrest-clearing/quorate/internal/timearg"
 )
@@ -20,6 +21,12 @@ import (
 func isDirectory(path string) bool {
 	info, err := os.Stat(path)
 	return err == nil && info.IsDir()
+}
+
+// hasTombstone reports whether a node has superseded the file at path, in the bucket from which it was downloaded.
+func hasTombstone(path string) bool {
+	_, err := os.Stat(path + disk.SupersededSuffix)
+	return err == nil
 }
 
 // listEvidenceFiles replaces each directory in paths by the exports and checkpoint files below it.
@@ -40,7 +47,7 @@ func listEvidenceFiles(paths []string) (files []string, err error) {
 			if isIgnored := strings.HasPrefix(name, ".") || name == "superseded" || name == "lost+found"; isIgnored && entry.IsDir() {
 				return fs.SkipDir
 			} else if extension := filepath.Ext(name); !isIgnored && !entry.IsDir() &&
-				(extension == ".export" || extension == checkpointstore.FileExtension) {
+				(extension == ".export" || extension == checkpointstore.FileExtension) && !hasTombstone(path) {
 				files = append(files, path)
 			}
 			return nil

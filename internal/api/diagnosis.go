@@ -2,6 +2,7 @@ package api
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -9,6 +10,7 @@ import (
 
 	"github.com/hillcrest-clearing/quorate/client"
 	"github.com/hillcrest-clearing/quorate/internal/clock"
+	"github.com/hillcrest-clearing/quorate/internal/disk"
 	"github.com/hillcrest-clearing/quorate/internal/transport"
 )
 
@@ -152,7 +154,10 @@ func (d *diagnoser) diagnoseStorage() {
 			"Start a member that has them, or restore data_dir and archive_dir from a backup. The node goes on asking. "+
 				"If no copy exists, a restore of the whole group declares them lost.")
 	}
-	if stats.RetentionError != nil {
+	if errors.Is(stats.RetentionError, disk.ErrUnavailable) {
+		d.addError("archive_unavailable", fmt.Sprintf("This node cannot use archive_url: %v.", stats.RetentionError),
+			"Check the store, archive_endpoint and archive_credentials_file. Nothing is removed without a verified copy.")
+	} else if stats.RetentionError != nil {
 		d.addError(
 			"archive_unavailable",
 			fmt.Sprintf("This node cannot use archive_dir: %v.", stats.RetentionError),

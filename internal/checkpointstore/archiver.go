@@ -88,6 +88,27 @@ func (a *Archiver) readFile(path string) ([]byte, error) {
 	return io.ReadAll(io.LimitReader(file, evidence.MaxDocumentSize))
 }
 
+// selectPath returns the path at which to write the checkpoint whose file is named after stem, or "" if that file is valid.
+// Another node's copy can have other signatures, and a timestamp token may cover it.
+func (a *Archiver) selectPath(rosters *evidence.RosterFile, stem string) (string, error) {
+	writeOnce, isWriteOnce := a.FS.(disk.WriteOnceFS)
+	for path, revision := stem+FileExtension, 1; ; revision++ {
+		existing, err := a.readFile(path)
+		if errors.Is(err, disk.ErrUnavailable) {
+			return "", err
+		} else if err != nil {
+			return path, nil //nolint:nilerr // A missing or unreadable file is replaced.
+		} else if _, err := rosters.VerifyExport(bytes.NewReader(existing), nil); err == nil {
+			return "", nil
+		} else if !isWriteOnce {
+			return path, nil
+		} else if err := writeOnce.SupersedeFile(path); err != nil {
+			return "", err
+		}
+		path = fmt.Sprint(stem, ".r", revision, FileExtension)
+	}
+}
+
 // writeFile durably writes signed, a checkpoint of the epoch of rosters, unless its file is valid.
 func (a *Archiver) writeFile(rosters *evidence.RosterFile, signed *evidence.Checkpoint) error {
 	if signed.Digests != nil && !rosters.Roster.IsTwoPhase() && rosters.Predecessor != nil {
@@ -99,14 +120,12 @@ func (a *Archiver) writeFile(rosters *evidence.RosterFile, signed *evidence.Chec
 	}
 	instant := signed.Earliest.ToTime()
 	directory := filepath.Join(a.Directory, "checkpoints", instant.Format(time.DateOnly))
-	name := fmt.Sprintf("%s-epoch-%d%s", instant.Format("2006-01-02T150405.000000000Z"), rosters.Roster.Epoch, FileExtension)
-	path, temporaryPath := filepath.Join(directory, name), filepath.Join(directory, ".incomplete")
-	// Another node's copy can have other signatures, and a timestamp token may cover it.
-	if existing, err := a.readFile(path); err == nil {
-		if _, err := rosters.VerifyExport(bytes.NewReader(existing), nil); err == nil {
-			return nil
-		}
+	stem := fmt.Sprintf("%s-epoch-%d", instant.Format("2006-01-02T150405.000000000Z"), rosters.Roster.Epoch)
+	path, err := a.selectPath(rosters, filepath.Join(directory, stem))
+	if path == "" {
+		return err
 	}
+	temporaryPath := filepath.Join(directory, ".incomplete")
 	if err := periodfile.CheckRoot(a.FS, a.Directory, a.Rosters); err != nil {
 		return err
 	} else if err := disk.CreateDirectory(a.FS, directory); err != nil {

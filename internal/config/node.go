@@ -52,7 +52,10 @@ func LoadNode(path string, flags *pflag.FlagSet) (*Node, error) {
 		return nil, err
 	}
 	if node.IsFollower() {
-		return node, errors.Join(l.validateCommon(), node.validateFollow())
+		l.Settings = node.Settings
+		err = l.validateCommon()
+		node.Settings = l.Settings
+		return node, errors.Join(err, node.validateFollow())
 	}
 	if !l.flags.Changed("peer-listen") {
 		_, node.PeerListen, _ = net.SplitHostPort(file.Addresses[node.Self]) // A RosterFile has only valid addresses.

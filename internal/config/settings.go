@@ -9,7 +9,9 @@ import (
 	"github.com/spf13/pflag"
 
 	"github.com/hillcrest-clearing/quorate/evidence"
+	"github.com/hillcrest-clearing/quorate/internal/disk"
 	"github.com/hillcrest-clearing/quorate/internal/keyfile"
+	"github.com/hillcrest-clearing/quorate/internal/objectstore"
 	"github.com/hillcrest-clearing/quorate/internal/timesource"
 )
 
@@ -23,7 +25,10 @@ type Settings struct {
 	UpgradeDirectory string
 
 	// ArchiveDirectory is empty if closed periods are not copied, and LocalRetention is 0 if nothing is removed.
+	// With archive_url, ArchiveDirectory is a path in the result of OpenArchiveFS, which is otherwise nil.
 	ArchiveDirectory              string
+	OpenArchiveFS                 func() disk.ArchiveFS
+	archiveBucket                 objectstore.Settings
 	ArchivePeriod, LocalRetention time.Duration
 	// CatchUpLimit is 0 if an empty node never starts from a checkpoint.
 	CatchUpLimit   uint64
@@ -77,6 +82,8 @@ func (s *Settings) bindNodeFlags(flags *pflag.FlagSet) {
 	bindPath(flags, &s.UpgradeDirectory, "upgrade-dir", "upgrade", "`directory` of the staged binaries, which the node only reads")
 
 	bindPath(flags, &s.ArchiveDirectory, "archive-dir", "", "`directory` that receives a verified copy of each closed period")
+	flags.StringVar(&s.archiveBucket.URL, "archive-url", "", "`s3://BUCKET/PREFIX` of an S3-compatible store, in place of archive-dir")
+	BindBucketFlags(flags, &s.archiveBucket)
 	flags.DurationVar(&s.ArchivePeriod, "archive-period", time.Hour, "length of a period")
 	flags.DurationVar(
 		&s.LocalRetention,
@@ -124,6 +131,14 @@ func (s *Settings) bindNodeFlags(flags *pflag.FlagSet) {
 
 	flags.TextVar(&s.LogLevel, "log-level", slog.LevelInfo, "lowest `level` logged: debug, info, warn or error")
 	flags.StringVar(&s.LogFormat, "log-format", "text", "log `format`: text or json")
+}
+
+// BindBucketFlags declares the flags of all fields of settings but URL.
+func BindBucketFlags(flags *pflag.FlagSet, settings *objectstore.Settings) {
+	flags.StringVar(&settings.Endpoint, "archive-endpoint", "", "`URL` of the S3-compatible store; required with an s3:// archive")
+	flags.StringVar(&settings.Region, "archive-region", "", "`region` of the bucket (default: that of the endpoint, or the store's answer)")
+	bindPath(flags, &settings.CredentialsFile, "archive-credentials-file", "",
+		"`file` with aws_access_key_id and aws_secret_access_key; required with an s3:// archive")
 }
 
 func (s *Settings) bindClientFlags(flags *pflag.FlagSet) {

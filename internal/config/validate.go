@@ -12,6 +12,7 @@ import (
 
 	"github.com/hillcrest-clearing/quorate/internal/clock"
 	"github.com/hillcrest-clearing/quorate/internal/keyfile"
+	"github.com/hillcrest-clearing/quorate/internal/objectstore"
 )
 
 // validateNode reports all invalid settings of a member, one a line.
@@ -55,7 +56,27 @@ func (n *Node) validatePollInterval() error {
 	return nil
 }
 
+// resolveArchiveURL sets ArchiveDirectory and OpenArchiveFS if there is an archive_url.
+func (l *loader) resolveArchiveURL() error {
+	switch {
+	case l.archiveBucket == objectstore.Settings{}:
+		return nil
+	case l.archiveBucket.URL == "":
+		return errors.New("archive_endpoint, archive_region or archive_credentials_file is set without archive_url, expected both")
+	case l.ArchiveDirectory != "":
+		return errors.New("archive_dir and archive_url are both set, expected one of them")
+	}
+	bucket, err := objectstore.NewBucket(l.archiveBucket)
+	if err == nil {
+		l.ArchiveDirectory, l.OpenArchiveFS = l.archiveBucket.GetRoot(), bucket.OpenFS
+	}
+	return err
+}
+
 func (l *loader) validateRetention() error {
+	if err := l.resolveArchiveURL(); err != nil {
+		return err
+	}
 	dataPath, dataError := filepath.Abs(l.DataDirectory)
 	archivePath, archiveError := filepath.Abs(l.ArchiveDirectory)
 	relativePath, _ := filepath.Rel(dataPath, archivePath) // Both are absolute.
@@ -64,7 +85,7 @@ func (l *loader) validateRetention() error {
 		return fmt.Errorf(`local_retention is %s, expected at least 1s, or "0s" to remove nothing`, l.LocalRetention)
 	case l.ArchiveDirectory == "" && l.LocalRetention != 0:
 		return fmt.Errorf("local_retention is %s without archive_dir, expected both: only copied bulletins are removed", l.LocalRetention)
-	case l.ArchiveDirectory != "" && filepath.IsLocal(relativePath):
+	case l.ArchiveDirectory != "" && l.OpenArchiveFS == nil && filepath.IsLocal(relativePath):
 		return fmt.Errorf(
 			"archive_dir is %q, expected a directory outside data_dir, which a wipe or a restore replaces",
 			l.ArchiveDirectory,

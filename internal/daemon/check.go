@@ -13,6 +13,7 @@ import (
 	"github.com/hillcrest-clearing/quorate/internal/history"
 	"github.com/hillcrest-clearing/quorate/internal/node"
 	"github.com/hillcrest-clearing/quorate/internal/store"
+	"github.com/hillcrest-clearing/quorate/internal/store/periodfile"
 	"github.com/hillcrest-clearing/quorate/internal/timefile"
 )
 
@@ -32,7 +33,11 @@ func Check(settings *config.Node) (store.Inspection, error) {
 		}
 		inspection.MissingFiles = append(inspection.MissingFiles, found.MissingFiles...)
 	}
-	if settings.ArchiveDirectory != "" {
+	if settings.OpenArchiveFS != nil {
+		if rootError := periodfile.CheckRoot(settings.OpenArchiveFS(), settings.ArchiveDirectory, settings.RosterFile); rootError != nil {
+			err = errors.Join(err, fmt.Errorf("archive_url: %w", rootError))
+		}
+	} else if settings.ArchiveDirectory != "" {
 		err = errors.Join(err, store.InspectArchiveDirectory(settings.ArchiveDirectory, settings.RosterFile))
 	}
 	if settings.TimeFile != "" && !settings.IsFollower() {

@@ -57,7 +57,8 @@ func Open(settings *config.Node, source counter.Counter, logger *slog.Logger) (*
 	opened, err := history.Open(store.Options{
 		Directory: settings.DataDirectory, Logger: logger,
 		Retention: store.Retention{
-			Directory: settings.ArchiveDirectory, Period: settings.ArchivePeriod, LocalDuration: settings.LocalRetention,
+			Directory: settings.ArchiveDirectory, OpenFS: settings.OpenArchiveFS,
+			Period: settings.ArchivePeriod, LocalDuration: settings.LocalRetention,
 		},
 	}, settings.GetName(), settings.RosterFile.GetAdopted())
 	if err != nil {

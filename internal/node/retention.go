@@ -51,6 +51,11 @@ func (n *Node) runRetention(ctx context.Context) {
 			return n.getCheckpointStore().FindCheckpoint(search, n.roster.Epoch)
 		},
 	}
+	if n.settings.OpenArchiveFS != nil {
+		archiveFS := n.settings.OpenArchiveFS()
+		archiveFS.SetSyncContext(ctx)
+		checkpoints.FS = archiveFS
+	}
 	n.runMaintenance(ctx, "archive_dir is not up to date: the node tries again each second", func(part *history.Part) error {
 		now, hasTime := n.timekeeper.GetInterval()
 		if !hasTime {

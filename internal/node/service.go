@@ -89,6 +89,7 @@ func openStores(settings *config.Node, environment Environment) (_ *Service, err
 		MayReachQuorum:  s.mayReachQuorum,
 		Retention: store.Retention{
 			Directory:      settings.ArchiveDirectory,
+			OpenFS:         settings.OpenArchiveFS,
 			Period:         settings.ArchivePeriod,
 			LocalDuration:  settings.LocalRetention,
 			WaitsForReview: true,

@@ -11,6 +11,7 @@ import (
 	"sync"
 
 	"github.com/hillcrest-clearing/quorate/evidence"
+	"github.com/hillcrest-clearing/quorate/internal/disk"
 	"github.com/hillcrest-clearing/quorate/internal/store/periodfile"
 )
 
@@ -114,8 +115,9 @@ func (d *adopter) adoptNextFiles(ctx context.Context) (hasAdvanced bool, err err
 			return false, fmt.Errorf("adopt archive files: %w", err)
 		}
 	}
-	candidates := d.listCandidates(current.linkCount)
+	candidates, err := d.listCandidates(current.linkCount)
 	switch {
+	case err != nil:
 	case len(candidates) > 0 && candidates[0].First == current.linkCount:
 		if err = d.traceBranch(ctx); err == nil {
 			err = d.adoptFiles(ctx, candidates)
@@ -161,7 +163,7 @@ func (d *adopter) isFileOnBranch(ctx context.Context, file *adoptedFile) bool {
 }
 
 // listCandidates returns the files from the ordinal first on that may fit. The store's own come first, since fillGap writes those.
-func (d *adopter) listCandidates(first uint64) []periodfile.File {
+func (d *adopter) listCandidates(first uint64) ([]periodfile.File, error) {
 	end := uint64(math.MaxUint64)
 	if d.Ends != nil {
 		end = 0
@@ -170,11 +172,13 @@ func (d *adopter) listCandidates(first uint64) []periodfile.File {
 		}
 	}
 	for first < end {
-		files, _ := d.files.ListSiblingFiles(first) // importFiles reports an unreadable directory.
-		if len(files) == 0 {
+		files, siblingError := d.files.ListSiblingFiles(first)
+		ownFiles, ownError := d.files.ListLaterFiles(first)
+		if err := errors.Join(siblingError, ownError); errors.Is(err, disk.ErrUnavailable) { // importFiles reports an unreadable directory.
+			return nil, fmt.Errorf("adopt archive files: %w", cmp.Or(siblingError, ownError))
+		} else if len(files) == 0 {
 			break
 		}
-		ownFiles, _ := d.files.ListLaterFiles(first)
 		files = append(ownFiles, files...)
 		slices.SortStableFunc(files, func(left, right periodfile.File) int { return cmp.Compare(left.First, right.First) })
 		groupEnd := d.files.ComputeGroupEnd(files[0].First)
@@ -182,16 +186,16 @@ func (d *adopter) listCandidates(first uint64) []periodfile.File {
 			_, isRefused := d.store.retention.refusedFiles.Load(file)
 			return isRefused || file.End > min(end, groupEnd)
 		}); len(files) > 0 {
-			return files
+			return files, nil
 		}
 		first = groupEnd
 	}
-	return nil
+	return nil, nil
 }
 
 // refuseFile keeps this process from trying file again, unless it returns the cause as one that may end.
 func (d *adopter) refuseFile(file periodfile.File, cause error) error {
-	if d.WaitsForAccess && isAccessError(cause) {
+	if d.WaitsForAccess && isAccessError(cause) || errors.Is(cause, disk.ErrUnavailable) {
 		return fmt.Errorf("adopt archive files: %w", cause)
 	}
 	d.store.retention.refusedFiles.Store(file, struct{}{})

@@ -9,6 +9,7 @@ import (
 	"slices"
 
 	"github.com/hillcrest-clearing/quorate/evidence"
+	"github.com/hillcrest-clearing/quorate/internal/disk"
 	"github.com/hillcrest-clearing/quorate/internal/store/periodfile"
 )
 
@@ -98,7 +99,14 @@ func (r *archiver) copyNextFile(ctx context.Context, now evidence.Time) (bool, e
 		file, files = files[index], files[:index]
 	}
 	end, isReviewed := file.End, false
-	if file.Name == "" || end > current.linkCount || r.checkFile(ctx, file) != nil || r.files.VerifyFile(ctx, file) != nil {
+	if err = periodfile.ErrMissing; file.Name != "" {
+		if err = r.checkFile(ctx, file); err == nil {
+			err = r.files.VerifyFile(ctx, file)
+		}
+	}
+	if errors.Is(err, disk.ErrUnavailable) { // A write-once bucket would keep a needless second copy.
+		return false, err
+	} else if err != nil || end > current.linkCount {
 		r.hasTakenLink = false
 		// files start below first, and may have the only copy of those links.
 		if end, err = r.writeFile(ctx, periodfile.Span{First: first, End: current.linkCount}, files); err != nil {

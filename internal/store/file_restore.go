@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/hillcrest-clearing/quorate/evidence"
+	"github.com/hillcrest-clearing/quorate/internal/disk"
 	"github.com/hillcrest-clearing/quorate/internal/store/periodfile"
 )
 
@@ -21,7 +22,7 @@ func (r *archiver) ensureFile(ctx context.Context, ordinal uint64) (periodfile.S
 	for index := 0; index < len(files) && damage == nil; index++ {
 		file, damage = files[index], r.checkFile(ctx, files[index])
 	}
-	if damage == nil || ctx.Err() != nil {
+	if damage == nil || ctx.Err() != nil || errors.Is(damage, disk.ErrUnavailable) {
 		return file.Span, damage
 	}
 	span := r.limitToCopied(file.Span)

@@ -20,6 +20,8 @@ import (
 type Retention struct {
 	// Directory receives a verified copy of each closed period, in a subdirectory for this store.
 	Directory string
+	// OpenFS returns the file system of Directory. If it is nil, that is the one of the data directory.
+	OpenFS func() disk.ArchiveFS
 	// Period is the length of a period. It is positive if Directory is set.
 	Period time.Duration
 	// LocalDuration is the age from which copied links are removed from the data directory. 0 means never.
@@ -77,7 +79,7 @@ type retentionState struct {
 	// tracedFiles is nil, or says whether all links of a file are traced. fileMutex guards it.
 	tracedFiles map[periodfile.File]bool
 	// fs is the file system of Directory.
-	fs *disk.TimeoutFS
+	fs disk.ArchiveFS
 	// fileMutex keeps ReviewReleases from replacing a file while ArchivePeriods checks or writes files.
 	fileMutex sync.Mutex
 
@@ -104,7 +106,9 @@ func (e *environment) openPeriodFiles(initialHistory uint64) *periodfile.Directo
 	if e.retention.Directory == "" {
 		return nil
 	}
-	if e.retention.fs == nil {
+	if e.retention.fs == nil && e.retention.OpenFS != nil {
+		e.retention.fs = e.retention.OpenFS()
+	} else if e.retention.fs == nil {
 		e.retention.fs = disk.NewTimeoutFS(e.directory.fs, periodFileTimeout, periodFileSyncTimeout)
 	}
 	name := fmt.Sprintf("%s%d-%016x", periodfile.NamePrefix, e.roster.Epoch, initialHistory)

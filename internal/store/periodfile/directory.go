@@ -9,6 +9,8 @@
 //	GROUP/.index/NAME.idx              a cache of the offsets of that file's segments
 //	superseded/NAME.ID                 files that were damaged or duplicates, lacked release times, or are of a discarded delivery order
 //
+// On a disk.WriteOnceFS, such a file stays in its group, and a tombstone hides it.
+//
 // ID is a write ID: see generateWriteID. The files of earlier releases have none.
 package periodfile
 

@@ -2,7 +2,6 @@ package periodfile
 
 import (
 	"bufio"
-	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -50,7 +49,9 @@ func (d *Directory) ReadSegment(ordinal uint64, checkLink func(evidence.Delivery
 			}
 			files, index = slices.Delete(files, index, index+1), -1 // The loop may have skipped an earlier revision for it.
 		}
-		failure = cmp.Or(failure, fmt.Errorf("%s: %w", d.DescribeFile(file), err))
+		if failure == nil || errors.Is(err, disk.ErrUnavailable) { // That file may be intact.
+			failure = fmt.Errorf("%s: %w", d.DescribeFile(file), err)
+		}
 	}
 	return nil, failure
 }
@@ -60,7 +61,7 @@ func (d *Directory) FindUnreadableEnd(ordinal uint64) uint64 {
 	files, err := d.ListFilesInSpan(Span{First: ordinal, End: ordinal + 1})
 	if err != nil || len(files) != 1 {
 		return ordinal
-	} else if _, err := d.loadIndex(files[0]); err == nil {
+	} else if _, err := d.loadIndex(files[0]); err == nil || errors.Is(err, disk.ErrUnavailable) {
 		return ordinal
 	}
 	return files[0].End

@@ -128,11 +128,6 @@ func (d *Directory) VerifyFile(ctx context.Context, file File) error {
 }
 
 func (d *Directory) installFile(path string, file File, existing []File) error {
-	overlapping := slices.DeleteFunc(existing, func(other File) bool { return !file.OverlapsSpan(other.Span) })
-	if len(overlapping) > 0 {
-		d.replaceMutex.Lock()
-		defer d.replaceMutex.Unlock()
-	}
 	defer d.clearCache()
 	if err := disk.CreateDirectory(d.fs, d.getGroupPath(file.First)); err != nil {
 		return err
@@ -143,17 +138,20 @@ func (d *Directory) installFile(path string, file File, existing []File) error {
 	if err := disk.SyncDirectory(d.fs, d.getGroupPath(file.First)); err != nil {
 		return err
 	}
-	// Even a damaged or stale file can have the only copy of a link, so each stays until file is durable.
-	for _, other := range overlapping {
-		if err := d.supersedeFile(other); err != nil {
+	if !file.IsLoss() {
+		if _, err := d.rebuildIndex(file); err != nil {
 			return err
 		}
 	}
-	if file.IsLoss() {
-		return nil
+	// Even a damaged or stale file can have the only copy of a link, so each stays until file is durable and has been read back.
+	for _, other := range existing {
+		if !file.OverlapsSpan(other.Span) {
+			continue
+		} else if err := d.supersedeFile(other); err != nil {
+			return err
+		}
 	}
-	_, err := d.rebuildIndex(file)
-	return err
+	return nil
 }
 
 // SupersedeFile moves file aside without a replacement.
@@ -162,13 +160,16 @@ func (d *Directory) SupersedeFile(file File) error {
 	if err := disk.SyncDirectory(d.fs, d.getGroupPath(file.First)); err != nil {
 		return err
 	}
-	d.replaceMutex.Lock()
-	defer d.replaceMutex.Unlock()
-	defer d.clearCache()
 	return d.supersedeFile(file)
 }
 
 func (d *Directory) supersedeFile(file File) error {
+	d.replaceMutex.Lock()
+	defer d.replaceMutex.Unlock()
+	defer d.clearCache()
+	if writeOnce, isWriteOnce := d.fs.(disk.WriteOnceFS); isWriteOnce {
+		return writeOnce.SupersedeFile(d.getGroupPath(file.First, file.Name))
+	}
 	directory := filepath.Join(d.path, supersededDirectoryName)
 	if err := disk.CreateDirectory(d.fs, directory); err != nil {
 		return err
