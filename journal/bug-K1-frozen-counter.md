@@ -45,3 +45,41 @@ A client gets at most one answer for each check. The budget allows 909 checks a 
 | More than `f` stale votes | See [K80](bug-K80-common-freeze.md). |
 
 **Tests.** `TestFrozenNodeServesNoStaleTime`, `TestRequestAfterFreezeJoinsNoEarlierCheck`, `TestCounterThatJumpsAheadGivesNoWrongTime`, and `bad-counter.toml`, in which the harness now judges the faulty members' answers too.
+
+## Rules and limits in detail
+
+As built at `dd43ec01d`.
+
+### The counter
+
+A node ties every time bound to its **counter**, `CLOCK_MONOTONIC_RAW`, which no daemon steps or slews. The counter's
+rate error must be within `max_drift_ppm` (ρ). A node does not start if the counter advances in steps above 50 µs, as with the
+clocksource `jiffies`. After a system suspend the node adds its length and 2 s to the counter, so that no timeout ends late. No sample,
+ping or round survives a restart or a suspend.
+
+### Frozen machines
+
+While a virtual machine is frozen, none of its clocks advances. So a node confirms its time outside the machine for each answer of `/v1/time`, each
+[complete answer](../docs/api.md#complete-answers), `/readyz`, `/v1/status`, `/metrics` and each progress line. That also covers a counter outside ρ.
+
+1. After the request has arrived, the node sends a nonce to `2f+1` connected peers, one after another until the replies suffice. Each replies with its trusted time. Waiting requests share the next nonce, and open streams one for each progress line.
+2. The node widens its interval to bounds that `f+1` replies support. One of those is honest, so the result is correct whatever the counter did.
+3. It waits while a bound is further from its own than half of its width plus the time so far. It refuses once it has no trusted time or fewer than `f+1` connected peers, or after 5 s.
+   Metrics and progress lines wait for half of the [maximal lag](../docs/guarantees.md#the-lag-of-a-live-node).
+
+From 97 members on, the node queries a random sample instead: about 55 peers, and more, up to `2f+1`, while some do not reply. It needs so many replies of the sample that
+all are faulty with a probability below 2^-40.
+
+An answer thus takes one round trip, and a node that is cut off serves none. A node sends at most 10,000 such queries a second,
+so under continuous requests a check starts every 2 to 4 ms at 61 members. On [slow links or a busy host](../docs/overload.md) it asks fewer peers, and checks are up to a second apart.
+
+**A group of up to 3** tolerates no stale vote, so each publish passes the check too, and each check also queries the source. That shows nothing if the source is on the frozen machine.
+While the [poll period](../docs/time-sources.md#polling) is above 250 ms there are no such queries. Two or three members then rely on a peer, and a single member waits for its next poll.
+It therefore does not start with a `time_poll_interval` above 2 s. Lower that setting before a group shrinks to one member.
+
+**In a larger group** a frozen member counts among the `f`, whose stale votes the [stamp rule](../docs/formats.md#stamp-rule) tolerates. No member votes for a block or a bulletin
+from after its own time. Once `f+1` peers have sent such a time, it refuses time until its next round.
+
+**If more than `f` machines can freeze together,** as on one hypervisor, set `host_clock_device` to the hypervisor's clock: `/dev/ptp_kvm`, from the kernel module `ptp_kvm`.
+The node reads it at every use of trusted time, and refuses while it is ahead by more than `max_reading_width`. It must give UTC, and the node's user must be able to read it.
+With the packaged unit, also set `PrivateDevices=no`. Without such a clock, a common freeze can give [intervals that end too early](../docs/guarantees.md#assumptions).

@@ -201,3 +201,129 @@ All runs have 61 nodes and 3,000 bulletins/s, confined with `taskset` on a machi
 
 These runs allowed four target delays. The last row is a true overload, where the larger windows only add latency, so the limit became three.
 The one traced failure at 10 threads began with three changes of honest relays after the jump from idle to peak.
+
+## Rules and limits in detail
+
+As built at `dd43ec01d`.
+
+### Busy hosts
+
+A block costs about the same whatever it carries, so a group that is short of processors or has slow disks sends fewer and larger blocks.
+Each node estimates its own *load*, and all that must allow for it derives from that. No relay can raise it except by real work.
+
+| Part of the load | Measured as | Effect |
+| --- | --- | --- |
+| Processors | The longest recent delay of a timer: about 3 ms on a healthy host, and 25 to 100 on a starved one | The [relay's limit](../docs/architecture.md#relays) is 3 to 16 times that. From 4 ms, [time answers](../docs/time-sources.md#frozen-machines) share fewer checks. From 10 ms, the scrub and other background work yield. From 20 ms, blocks and polls wait for an overdue time round, and finishers take turns. |
+| Disk | The longest recent write, the running one included | The relay's limit includes three of them. Windows and batches grow in proportion. |
+| Links | Three times the last [probe](../docs/overload.md#slow-links), scaled to the recent blocks | The relay's allowance includes that time twice. |
+
+The scenarios `eight-cores`, `four-cores`, `slow-disks` and `medium-bandwidth` test this with 61 nodes and 3,000 bulletins/s.
+
+### Where load is limited
+
+| Stage | Rule |
+| --- | --- |
+| Decoding | Requests above 16 KiB use at most half of the processors. One that waits 1 s for its turn, or that meets a full publish queue, is refused without being decoded. |
+| Publish queue | An overload starts when the queue holds 32 MiB or its oldest request is 2 s old (or half of `block_lifetime`, if that is more), and ends 2 s after the last refusal. Meanwhile the queue holds only what it drains in 0.5 s, plus 128 KiB while it is younger than 0.125 s. An empty queue takes any request, and a full one those within their [token's share](../docs/tokens.md#fair-shares). |
+| Late refusal | A request of which nothing was sent after half of its `timeout`, and at least 2 s, is refused at that moment. |
+| Congestion window | Bounds a sender's undelivered bytes, between 2 KiB and `window_bytes`. It starts at 128 KiB, halves every 0.5 s while the oldest batch is that late, and grows with faster deliveries up to four times what is in use. On busy hosts a batch is late only after ten cycles, up to 1.5 s, or after twenty of the node's own waits. The window stays above an `n`-th of what the group delivers in 0.25 s, up to 64 KiB. |
+| Batch | At most 64 KiB and half of the window, unless one bulletin is larger. While four batches lack an echo certificate, one below 32 KiB follows only once a second. |
+| Block | The payload limit starts at 64 KiB. It shrinks, down to 8 KiB, after the links take 0.25 s to carry a block. After half of that it doubles, up to 512 KiB for each 64 members and at most 2 MiB. No block follows a late one for up to 1 s. |
+| Turns | A block takes small entries first, and then one batch of 32 KiB or more from each sender in turn, for which it reserves items. The next block continues where a full one stopped. |
+| Time rounds | They share the connections with blocks. A relay that recently needed over 0.12 s for a block sends no block while its newest round is older than half of `max_round_age`. |
+| Retries | A sender with over 16 KiB in flight waits at least 0.5 s before it repeats its entries. Its first wait is at most 3 s. |
+
+`quorate_publish_queue_bytes` shows the queue. [api.md](../docs/api.md#limits) has the limits on the size of a request.
+
+### Readers
+
+Voting, time rounds and publishing come first. Streams, searches, records, proofs, exports and replies to peers that catch up
+run in time slices of about 1 ms, one at a time. Together they get a quarter of the node's processors, and at most one, even on an idle node.
+A stream that has reached the end of the archive can use a second slice, for up to a quarter of that time, so a stalled reader does not delay it.
+The wait for the disk counts, so readers have at most two disk reads in flight. A reader that waits for its client holds no slice.
+
+| Waiting reads, in four equal parts | First within the part |
+| --- | --- |
+| Replies to peers | They take turns. |
+| Requests | The one that has used the least time, so a lookup passes an export. |
+| Streams | The one nearest to the end of the archive, so live streams pass replays. Those within 1 MiB of the end take turns. |
+| Any | The one that has waited longest, so none starves. |
+
+A part that nobody needs goes to the others. Live streams with the same filters share each record's encoding.
+
+`go -C bench run ./cmd/overload readers --duration 6s` runs 4 nodes with 200,000 stored bulletins and 500 new ones a second. Latency ends
+when a live stream of every node has the bulletin. No publish was refused. The machine, 32 AMD EPYC cores, was shared, so the figures are noisy.
+
+| Readers at each of two nodes | Runs | p99 without them | p99 with them | Read by all | Peak RSS |
+| --- | --- | --- | --- | --- | --- |
+| 500 replays, 10 s | 3 | 21, 22 and 47 ms | 22, 60 and 90 ms: 1.0, 2.7 and 1.9 times | 306 to 333 MB/s | 158 MiB |
+| 500 replays with a topic filter | 1 | 34 ms | 31 ms | 5 MB/s | 138 MiB |
+| 500 live streams | 2 | 35 to 42 ms | 103 to 126 ms | 560 MB/s | 125 MiB |
+| 128 proofs | 1 | 46 ms | 49 ms | 3 MB/s | 131 MiB |
+| 128 searches | 1 | 45 ms | 23 ms | 8 MB/s | 165 MiB |
+| 4 exports | 1 | 25 ms | 40 ms | 181 MB/s | 171 MiB |
+
+Ratios above 2 occur chiefly in the moment when all replays connect.
+Live streams take turns, so 500 of them delay each other. On a node with one processor, readers share it with voting: at 200 bulletins a second,
+500 replays raised the p99 from 37 to 80 ms, and with two processors from 27 to 35 ms.
+
+### Stalled clients
+
+A client is *stalled* while it sends or receives less than 64 KiB, or leaves its connection idle. That costs it nothing until another client needs
+what it holds. The node then closes the connection that has stalled longest. A closed stream resumes from its cursor, and a closed publish is retried with its `id`.
+
+| Resource | Limit | Taken from a client that has stalled for | Otherwise |
+| --- | --- | --- | --- |
+| Connections | 8,192 | 1 s | The new one closes. |
+| Connections that have shown no valid token | 2,048 | 0.5 s after it connected, stalled or not | The new one waits. |
+| Publish requests in progress, counting 24 KiB extra for each and 640 bytes for each JSON object of a batch | 64 MiB | 1 s | 429 at once |
+| Those above 128 KiB | 32 MiB | 1 s | 429 after 1 s |
+| Streams; searches; records and proofs; status and rounds | 512; 8; 128; 32 | 5 s | 429 after 1 s |
+| Unread records and proofs above 64 KiB | 32 MiB | 5 s | 429 at once |
+| Exports and time logs | 4 | 30 s, when it closes anyway | 429 after 1 s |
+| Scrapes of `/metrics` | 4 | 1 s | 429 after 1 s |
+
+Above 1,024 connections, publishers are served in the order of arrival, after the node's other work, and an idle one takes about 5 KiB, plus the buffers of TLS.
+A stream, search or export ends within a second of its token's revocation, even if it is stalled. On Linux a connection holds about 64 KiB of unsent data in the kernel.
+
+### Cost of a request
+
+Time and memory grow linearly with the size of a request. A retry reads each stored batch that holds one of its ids once.
+`go -C bench run ./cmd/overload limits` sends two batches at once, each of 10,000 bulletins or 16 MiB, and retries them.
+It then reads them at each endpoint's limit of concurrent requests. These are single runs on the same machine:
+
+| Bulletins | JSON | First try, CPU time | Retry, CPU time | Peak RSS, with the reads |
+| --- | --- | --- | --- | --- |
+| Bodies of 1 byte | 0.5 MB | 0.2 s | 0.1 s | 73 MiB |
+| Bodies of 1,600 bytes | 33 MB | 1.2 s | 0.5 s | 173 MiB |
+| Bodies of 256 KiB | 33 MB | 1.0 s | 0.2 s | 171 MiB |
+| 2,048 headers each | 34 MB | 5.2 s | 3.8 s | 183 MiB |
+| 16 refs each | 11 MB | 1.1 s | 0.6 s | 167 MiB |
+
+The runtime's soft memory limit of 160 MiB determines most of those peaks. It rises while the live heap needs more, to leave a third of that heap for garbage. The benchmark runs each node under an `RLIMIT_DATA` that ends it at 256 MiB.
+That limit excludes the page cache and the sockets' buffers.
+
+### Slow links
+
+A late certificate has two possible causes. A faulty relay needs retries at once, and a slow network would be congested by them.
+So a node measures its own links before it reacts.
+
+1. **Probe.** When the relay is late, the node sends two peers, of which one stays the same while the links are fast, a short message and 48 KiB behind it. A peer reports the time between
+   their arrivals. A busy peer delays both, and only a slow link separates them.
+2. **Wait.** Until the first reply, the node requests no other relay, postpones fetches, and for up to 0.5 s starts no batch or retry. On a fast network this takes one round trip.
+   After 0.25 s its uplink evidently has a backlog, so it also stops forwarding.
+3. **Decide.** The links are *slow* if the report exceeds 30 ms plus two round trips, which is about 1.5 MB/s at up to 64 members. The *spread time* is 16 times the report, and at most `block_lifetime`.
+   Any peer can feign that by waiting, but none can reply before it has the 48 KiB. So three other probes follow at intervals of 60 ms, and a reply within 15 ms ends the mode.
+   The node then probes one random peer after each spread time, or after `block_lifetime` while cycles are long. A lower result at most halves it, and the next probe then follows after 60 ms, to the same peer if that has replied so promptly.
+   Slow links count as fast again only below a quarter of the threshold. A relay also probes during every long cycle, but repeats no probe behind that block. On slow links no probe starts while a time round is overdue.
+
+| On slow links | Rule |
+| --- | --- |
+| Timeouts | A cycle's allowance includes the spread time. The node asks no witnesses, and is none. |
+| Sender | Its window drops to an `n`-th of what spreads in `block_lifetime`, and to no less than 2 KiB. |
+| Blocks | They travel as [shards](../docs/dissemination.md#shards), already while the first reply is awaited. They leave at the measured rate, so that other messages pass them. One is in flight, and small ones leave the links idle for half of the time. |
+| Fetches | A reply is limited to what the links carry in 0.3 s, but not below 32 KiB or one certified chain. Fetches for a catch-up or a repair wait their turn. Their replies take up to a third of the uplink, in equal parts for the peers that ask. |
+| Time rounds | The opener waits for the nonces of all members, up to half of `max_reading_width`. A member whose nonce is in a running round [postpones its own](../docs/time-rounds.md#busy-hosts). |
+
+`quorate-harness run scenarios/low-bandwidth.toml` offers 61 nodes 3,000 bulletins/s, and limits every link to 1 MB/s for 15 s.
+Delivery continues at about 300 bulletins/s, and the excess gets 429. In [some runs](../docs/performance.md#other-loads) a few members lose time at the drop.
