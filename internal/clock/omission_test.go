@@ -84,3 +84,53 @@ func TestOmittedMemberServesTrueTimeBesideTwoFacedMembers(t *testing.T) {
 		s.expectService(10 * time.Second)
 	}
 }
+
+// The omitted member is one more than the rounds can spare, so only the answers are checked during the faults.
+func TestOmittedMemberServesTrueTimeWhileFaultsMove(t *testing.T) {
+	runMovingFaultSeeds(t, func(s *simulation) {
+		omitted := s.random.IntN(len(s.hosts))
+		for _, host := range s.hosts {
+			host.isIgnored = func(peer int, message Message) bool {
+				return peer == omitted && (isKind[*NonceMessage](message) || isKind[*OpenMessage](message))
+			}
+		}
+		for range 8 {
+			host := s.hosts[[]int{omitted, s.random.IntN(len(s.hosts))}[s.random.IntN(2)]]
+			description, repair := host.startRandomClockFault()
+			s.t.Logf("at %s, member %d: %s", s.elapsed, host.index, description)
+			s.runForDuration(3*time.Second + s.drawDuration(10*time.Second))
+			repair()
+			s.runForDuration(repairDelay)
+			setFaulty(s.hosts, false)
+			s.runForDuration(s.drawDuration(3 * time.Second))
+		}
+	})
+}
+
+// stallUplink makes the host's messages of the next duration leave at its end.
+func (h *host) stallUplink(duration time.Duration) {
+	h.bytesPerSecond, h.uplinkIdleAt = 1<<30, h.elapsed+duration
+}
+
+func TestTimeOutlastsAShortStallOfUplinksAndResumesAfterALongOne(t *testing.T) {
+	const phaseCount = 8
+	for phase := range time.Duration(phaseCount) {
+		s := startGroup(t, 13)
+		s.expectService(time.Second + phase*testMaxRoundAge/3/phaseCount)
+		for _, stalledCount := range []int{1, s.roster.GetFaultBound(), len(s.hosts)} {
+			for _, host := range s.hosts[:stalledCount] {
+				host.stallUplink(testMaxRoundAge / 2)
+			}
+			s.expectService(2 * testMaxRoundAge)
+			for _, host := range s.hosts[:stalledCount] {
+				host.stallUplink(2 * testMaxRoundAge)
+			}
+			s.runForDuration(2*testMaxRoundAge - time.Millisecond)
+			if _, err := s.hosts[0].checkTime(); err == nil {
+				t.Fatalf("node 0 serves time although none of its messages has left for %s", 2*testMaxRoundAge)
+			}
+			s.expectRecovery(testMaxRoundAge / 2)
+			s.expectService(testMaxRoundAge)
+		}
+	}
+}

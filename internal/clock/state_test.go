@@ -297,3 +297,21 @@ func TestCommonFreezeIsRefusedAfterOnePoll(t *testing.T) {
 	setFaulty(s.hosts, false)
 	s.expectRefusal(10 * time.Second)
 }
+
+func TestFalseEnvelopesDoNotLegitimizeCommonJump(t *testing.T) {
+	s := startGroupWithRates(t, 7, narrowSource, 10e-6)
+	makeFaulty(s.hosts[:2], func(h *host) {
+		h.tamper = func(_ int, message Message) (Message, time.Duration) {
+			if original, isReading := message.(*ReadingMessage); isReading && hasFlag(&original.Reading, flagEnvelope) {
+				reading := original.Reading
+				reading.Anchor.Interval = shiftInterval(reading.Anchor.Interval, time.Duration(1+h.index)*time.Minute)
+				reading.Signature = fakeSigner(h.index).Sign(h.roster.GetReadingCheck(original.RoundID, &reading).Message)
+				return &ReadingMessage{RoundID: original.RoundID, Reading: reading}, 0
+			}
+			return message, 0
+		}
+	})
+	setSourceOffsets(s.hosts, time.Second)
+	s.runForDuration(refusalDelay)
+	s.expectRefusal(time.Minute)
+}
