@@ -28,23 +28,33 @@ func acceptSuperseded(epochs *RosterFile, err error) (*RosterFile, error) {
 
 // IsRolledBackBy reports whether rival proves that the group has restored backups that precede the last epoch of f, and
 // has recovered without it. Both are verified, and have every closing. Of two such chains, that of the later recovery counts.
+func (f *RosterFile) IsRolledBackBy(rival *RosterFile) bool { return f.FindRollbackFloor(rival) > 0 }
+
+// FindRollbackFloor returns the sequence floor of the last recovery of rival that proves IsRolledBackBy, or 0.
 //
-// Retired keys can sign any recovery, so a quorum of the current keys of f must have signed that of rival.
-func (f *RosterFile) IsRolledBackBy(rival *RosterFile) bool {
-	if _, err := f.MergeEpochs(rival); !errors.Is(err, ErrTwoSuccessors) || rival.GetSequenceFloor() <= f.GetSequenceFloor() {
-		return false
+// Retired keys can sign any recovery, so a quorum of the current keys of f must have signed it.
+// Keys that f does not know may have signed those that follow it.
+func (f *RosterFile) FindRollbackFloor(rival *RosterFile) uint64 {
+	if _, err := f.MergeEpochs(rival); !errors.Is(err, ErrTwoSuccessors) {
+		return 0
 	}
-	for !rival.Roster.IsRecovery() {
-		rival = rival.Predecessor
+	for _, file := range slices.Backward(rival.ListEpochs()) {
+		if floor := file.Roster.SequenceFloor; floor > f.GetSequenceFloor() && file.countClosingSigners(f.Roster) >= f.Roster.GetQuorumSize() {
+			return floor
+		}
 	}
-	signerCount := 0
-	for _, vote := range rival.PreviousClosing.Certificate.Votes {
-		key := rival.Predecessor.Roster.Members[vote.Voter].NodeKey
-		if slices.ContainsFunc(f.Roster.Members, func(member Member) bool { return member.NodeKey == key }) {
+	return 0
+}
+
+// countClosingSigners returns the number of node keys of roster that have signed f.PreviousClosing.
+func (f *RosterFile) countClosingSigners(roster *Roster) (signerCount int) {
+	for _, vote := range f.PreviousClosing.Certificate.Votes {
+		key := f.Predecessor.Roster.Members[vote.Voter].NodeKey
+		if slices.ContainsFunc(roster.Members, func(member Member) bool { return member.NodeKey == key }) {
 			signerCount++
 		}
 	}
-	return signerCount >= f.Roster.GetQuorumSize()
+	return signerCount
 }
 
 // findSupersedingFloor returns the greatest floor in the run of self-successors with which f departs from other, or 0.

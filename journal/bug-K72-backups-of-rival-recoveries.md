@@ -6,4 +6,8 @@ The others then wait at `awaiting_backups` for members whose handshakes they ref
 **Not fixed.** A node [leaves its epoch only for rosters that `f+1` members have adopted](recovery.md), since one liar can replay a recovery.
 Without that rule, four processes resumed by themselves. The runbook makes `f` more members adopt the later rosters.
 
+A member whose key is newer than the rolled-back backup does not count towards `f+1`, since that node does not know the key.
+Seed 88116 of `combined.toml` ends so: of three restored members, one has the first recovery, one the second, and one a new key.
+Not built: counting the node's own `roster_file` in place of `f` members. It helps only firms that have updated that file, and lets one liar move a single node to the later recovery.
+
 **Test.** `TestOneBackupOfALaterRecoveryPrevails` in `acceptance`, which also follows the runbook.

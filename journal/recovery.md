@@ -39,6 +39,8 @@ With four nodes in one process, the seal came 2.0 s after the last start, the cl
 - "Every member that helps to close has merged all others." One that is below a gap never has, and the others waited for its list of missing links. It now reports all links above its heads.
 - "A closing needs only certified heads, so gaps in the newest backup solve themselves" (F223, F328). A store that has links cannot continue above a gap, so `restore_from` stays.
 - "A checkpoint beyond the backups is harmless now." An empty member would wait for its links before it answers any rejoin, so a restored node still deletes it.
+- "The last recovery decides a rollback." After a change of keys and another restore, its signers were unknown to a member that had stayed in a rolled-back epoch, which then never joined.
+  Any recovery that its keys have signed now counts. A liar gains nothing, since it could offer the rosters up to that one, and the check of the last links uses that floor, not one that unknown keys signed.
 - The upgrade tests ran on extracted copies, which count as restored. They had tested the restore path, and never a plain upgrade.
 - A floor from sources that were all ahead would stop every sender until that time. The limit does not apply to a chain whose head is above it already.
 
@@ -102,7 +104,7 @@ The group then votes no more in that epoch, and closes it into a [self-successor
 A closing that has a prepare certificate in some backup is completed as it stands, and the group then recovers from the next epoch. A restart of the whole group before the new epoch's first votes repeats the recovery too.
 
 A member that was left out has a longer chain, never another one. It exports the excess, and serves the retained history. If it has an epoch that the group has lost, the rosters with the later floor count,
-provided that a quorum of the node's current keys has signed their last recovery, more than `f` peers have adopted them, and the node's epoch has no link after that floor. Peers that refuse the node's handshake supply them.
+provided that a quorum of the node's current keys has signed one of their recoveries above the node's floor, more than `f` peers have adopted them, and the node's epoch has no link after the last such recovery. Peers that refuse the node's handshake supply them.
 
 ### Conflicting histories
 

@@ -32,13 +32,13 @@ func (r *Rivals) ConfirmRollback(ctx context.Context, last *history.Part, rival 
 	return CheckLastDeliveries(ctx, last, rival)
 }
 
-// CheckLastDeliveries fails if the epoch of last has delivered a link after the recovery of rival, and so has outlasted it.
+// CheckLastDeliveries fails if the epoch of last has delivered a link after the recovery of rival that rolls it back, and so has outlasted it.
 func CheckLastDeliveries(ctx context.Context, last *history.Part, rival *evidence.RosterFile) error {
-	reader := last.Store.NewLinkReader()
+	reader, floor := last.Store.NewLinkReader(), last.File.FindRollbackFloor(rival)
 	for sender, head := range last.Store.GetHeads() {
 		// No peer repairs a link of a rolled-back epoch, so an unreadable head does not count.
 		link, err := reader.ReadLink(ctx, sender, head.Height)
-		if err == nil && evidence.ComputeSequenceLimit(link.Stamp.Earliest) > rival.GetSequenceFloor() {
+		if err == nil && evidence.ComputeSequenceLimit(link.Stamp.Earliest) > floor {
 			return fmt.Errorf("epoch %d has delivered a link of %s, after that recovery", last.File.Roster.Epoch, link.Stamp.Earliest)
 		}
 	}
