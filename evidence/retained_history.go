@@ -39,7 +39,8 @@ func (f *RosterFile) FindRollbackFloor(rival *RosterFile) uint64 {
 		return 0
 	}
 	for _, file := range slices.Backward(rival.ListEpochs()) {
-		if floor := file.Roster.SequenceFloor; floor > f.GetSequenceFloor() && file.countClosingSigners(f.Roster) >= f.Roster.GetQuorumSize() {
+		floor := file.Roster.SequenceFloor
+		if floor > f.GetSequenceFloor() && file.countClosingSigners(f.Roster) >= f.Roster.GetQuorumSize() {
 			return floor
 		}
 	}

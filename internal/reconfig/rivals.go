@@ -32,7 +32,8 @@ func (r *Rivals) ConfirmRollback(ctx context.Context, last *history.Part, rival 
 	return CheckLastDeliveries(ctx, last, rival)
 }
 
-// CheckLastDeliveries fails if the epoch of last has delivered a link after the recovery of rival that rolls it back, and so has outlasted it.
+// CheckLastDeliveries fails if the epoch of last has delivered a link after the recovery of rival
+// that rolls it back, and so has outlasted it.
 func CheckLastDeliveries(ctx context.Context, last *history.Part, rival *evidence.RosterFile) error {
 	reader, floor := last.Store.NewLinkReader(), last.File.FindRollbackFloor(rival)
 	for sender, head := range last.Store.GetHeads() {

@@ -35,7 +35,7 @@ func TestOnlyALaterRecoveryOfCurrentKeysRollsAnEpochBack(t *testing.T) {
 	} {
 		floor, isRolledBack := test.own.File.FindRollbackFloor(test.rival.File), test.own.File.IsRolledBackBy(test.rival.File)
 		if floor != test.expectedFloor || isRolledBack != (test.expectedFloor > 0) {
-			t.Errorf("%s: FindRollbackFloor is %d and IsRolledBackBy is %t, expected floor %d", name, floor, isRolledBack, test.expectedFloor)
+			t.Errorf("%s: floor is %d and IsRolledBackBy is %t, expected floor %d", name, floor, isRolledBack, test.expectedFloor)
 		}
 	}
 }
