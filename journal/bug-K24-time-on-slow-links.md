@@ -34,3 +34,16 @@ So lapses are shorter, and hardly rarer: eight copies of 130 kB take 1.05 s, the
   Each of four such variants lost time for 1 of the seeds 0 to 19, two of them for seed 0. The figures for 40 seeds above precede this choice.
 - **Rounds at a quarter of `max_round_age`**, with the limit of 128 KiB and earlier omission, left 2 of 40 seeds. They cost a third more rounds on every network, so they were not taken.
 - **Not built: a priority queue in the transport.** Each copy has its own connection, and the kernel accepts all of it at once. **Nor stripes**, in which the root sends each child an eighth of a large block. They would remove the root's burst.
+
+## Since omitted members take time from other rounds
+
+The members with a backlog used to open rounds of their own once it had drained, and those overlapped. They now need [one ping's round trip](time-at-all-sizes.md#omitted-members).
+The first case of `TestGroupKeepsTimeAndDeliversAfterADropInBandwidth` lost time for none of the seeds 0 to 35, against 2 of 28 just before. The marked test still fails: its backlogs last about 4 s.
+
+**What no algorithm can close.** In the first run, none of a member's messages leaves for longer than `max_round_age`, while it receives rounds on time. In the second, its machine is frozen for an hour at the start of that period.
+It then receives what was sent to it in the meantime, at the original intervals, and its own messages are again delayed. Its source is `system`, or lies by that hour. It sees the same inputs at the same counter values, and any interval that is right in the first run is wrong in the second.
+The second run has one faulty member, whose `/v1/time` must still be correct or refused. So it must refuse in the first. A member whose downlink delays every round for `max_round_age` has no round that it may serve at all.
+For any amount that a node writes before it learns of a drop, some rate makes the first run happen.
+
+**The bound.** At 13 members, a stall of one, `f` or all uplinks for half of `max_round_age` interrupts no member's time, and after a longer one time is back within another half
+(`TestTimeOutlastsAShortStallOfUplinksAndResumesAfterALongOne`). Smaller bursts, as with stripes, would still move the rate at which the marked test fails.

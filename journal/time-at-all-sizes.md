@@ -61,3 +61,8 @@ Wrong guesses, each found by more seeds or by a real run:
 
 **What remains.** On hosts that need 2 s for a round, time lapses if the leader fails and the next designated opener is faulty too. A flood does not prolong that beyond the next honest one.
 Priority depends on a measured cost, which small groups do not measure: their budget bounds a flood to a tenth of a core.
+
+## Freeze checks
+
+They were half of all messages at 1,000 members, and are unchanged. They come from the progress lines of open streams: one check of about 55 peers in 2 s at each node, whatever the load or the size.
+A check needs replies that follow its own nonce, so no round or earlier pong can replace it, and a sample of under 32 cannot reach its probability.
