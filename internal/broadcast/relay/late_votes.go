@@ -30,19 +30,20 @@ type failedItem struct {
 // voteTimeout runs from the departure of a block, and applies to those that leave before expiresAt.
 type voteTimeout struct{ length, expiresAt time.Duration }
 
-// getTimeout returns how long the group would wait for a certificate, if the faulty voters were silent instead.
-// It is longer if an item of sender has recently failed for lack of a vote that came later.
+// getTimeout returns how long the group would wait for a certificate, if the faulty voters were silent instead. It is longer if an item
+// of sender has recently failed for lack of a vote that came later. It ends before a tally without a quorum of votes closes.
 func (l *lateVotes) getTimeout(sender int) time.Duration {
-	if timeout := l.timeouts[sender]; l.member.Now.Counter < timeout.expiresAt {
-		return max(timeout.length, l.member.RelayTimeout)
+	length := l.member.RelayTimeout
+	if learned := l.timeouts[sender]; l.member.Now.Counter < learned.expiresAt {
+		length = max(length, learned.length)
 	}
-	return l.member.RelayTimeout
+	return min(length, l.member.Timing.AnswerWindow)
 }
 
 // recordQuorum follows a quorum for an item of sender, which came after the usual end of its tally.
 func (l *lateVotes) recordQuorum(sender int, sentAt time.Duration) {
 	now := l.member.Now.Counter
-	l.timeouts[sender] = voteTimeout{min(max(2*(now-sentAt), l.getTimeout(sender)), l.member.Timing.AnswerWindow), now + repeatBurst}
+	l.timeouts[sender] = voteTimeout{max(2*(now-sentAt), l.getTimeout(sender)), now + repeatBurst}
 }
 
 // recordFailure follows that of closed's item at index. It keeps a sender's oldest, whose votes arrive first.

@@ -130,3 +130,28 @@ func TestMemberThatRelaysForItselfPublishesNoVotesThatLackItsEcho(t *testing.T) 
 	roletest.RequireElements(t, "entries of the retry", listEntries(r.takeBlock()), listEntries(block)...)
 	r.takeUnverified(0)
 }
+
+func TestBlockWithoutAQuorumOfVotesGetsNoCertificateWhateverTheRelayTimeout(t *testing.T) {
+	r := startRelay(t, 4)
+	r.Member.RelayTimeout = 2 * r.Limits.BlockLifetime
+	r.submit(r.buildBatches(roletest.Sender, 1, 1)...)
+	r.vote(r.takeBlock(), 1)
+	r.runFor(3 * r.Limits.BlockLifetime)
+	r.takeUnverified(0)
+}
+
+// A faulty voter rejects first, and an honest one is paused.
+func TestRejectedItemWaitsOneRelayTimeoutForTheMissingVote(t *testing.T) {
+	r := startRelay(t, 4)
+	r.Member.RelayTimeout = 10 * r.Member.Timing.TickInterval
+	r.submit(r.buildBatches(roletest.Sender, 1, 1)...)
+	block := r.takeBlock()
+	r.vote(block, 1, 0)
+	r.vote(block, 2)
+	r.runFor(r.Member.RelayTimeout / 4)
+	r.HandleVerdict(r.takeUnverified(1)[0], nil)
+	r.runFor(r.Member.RelayTimeout / 2)
+	roletest.RequireSent[*wire.Block](r.Fixture, 0)
+	r.vote(block, 3)
+	roletest.RequireEqual(t, "echo", r.Certifies(r.takeUnverified(1)[0], block.Proposed[0].Ready.Digest), true)
+}
