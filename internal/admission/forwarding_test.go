@@ -93,3 +93,20 @@ func TestFaultyRelaysShardsCannotMakeAMemberPauseTheirOwner(t *testing.T) {
 		}
 	}
 }
+
+// Nine in ten members of a large tree are leaves, so they get most references.
+func TestLeafResolvesReferencesToTheRelaysOverlappingBlocks(t *testing.T) {
+	const recipient, blockCount = 9, 3
+	block := buildMessage(wire.KindBlock, 2<<20)
+	for root, expectedCount := range map[int]int{current: 1, other: 0} {
+		leaf := newForwardingMember(self)
+		for sequence := range uint64(blockCount) {
+			envelope := &dissemination.Envelope{Root: root, Sequence: sequence, Message: block}
+			leaf.receiveData(0, root, dissemination.EncodeEnvelope(envelope), recipient)
+		}
+		reference := &dissemination.Envelope{Root: root, Routes: []dissemination.Route{{Member: recipient, Parent: self}}, Message: block[:1]}
+		if sent := leaf.receiveData(0, root, dissemination.EncodeEnvelope(reference), recipient); len(sent) != expectedCount {
+			t.Errorf("the leaf sends %d copies for member %d, expected %d", len(sent), root, expectedCount)
+		}
+	}
+}

@@ -23,7 +23,7 @@ const (
 	replyByteCost = 16 * time.Nanosecond
 )
 
-// AdmitArrival takes the results of package dissemination for data of peer, and reports whether the driver forwards it.
+// AdmitArrival takes the results of package dissemination for data of peer, and reports whether the driver calls Tree.Forward.
 //
 // The root pays for a new, authentic envelope, and peer for anything else. A forwarder cannot check the tags of others,
 // so a faulty root can make it send useless envelopes. At the rates above they cost less than its control share.
@@ -37,8 +37,12 @@ func (c *Controller) AdmitArrival(now time.Duration, peer int, data []byte, arri
 	if wire.Kind(data[0]) == dissemination.KindBundle {
 		c.chargeControl(now, peer, time.Duration(len(data))*replyByteCost)
 	}
+	if arrival != nil && len(arrival.Children) == 0 {
+		// A leaf only keeps the message. Most repairs of a large tree are references to leaves.
+		return arrival.IsNew && arrival.Root == c.relays.Current
+	}
 	// The data of a reference lacks the message.
-	return arrival != nil && len(arrival.Children) > 0 &&
+	return arrival != nil &&
 		c.admitForwarding(now, arrival.Root, wire.Kind(arrival.Message[0]), max(len(data), len(arrival.Message)), messageCost)
 }
 

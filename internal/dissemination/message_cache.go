@@ -1,7 +1,8 @@
 package dissemination
 
-// A cache holds at most maxCacheBytes besides its newest message. Each message counts as at least minEntryBytes.
-const maxCacheBytes, minEntryBytes = 2 << 20, 4 << 10
+// A cache holds at most maxCacheBytes besides its newest message, or minEntryCount messages, since
+// the blocks of a large group overlap at that size. Each message counts as at least minEntryBytes.
+const maxCacheBytes, minEntryCount, minEntryBytes = 2 << 20, 3, 4 << 10
 
 // messageCache holds the messages that this member has received last, so that a root can name one in a reference.
 type messageCache struct {
@@ -17,7 +18,7 @@ type cacheEntry struct {
 
 // addMessage keeps message, which is part of an allocation of byteCount bytes.
 func (c *messageCache) addMessage(root int, sequence uint64, message []byte, byteCount int) {
-	for c.byteCount > maxCacheBytes {
+	for c.byteCount > maxCacheBytes && len(c.entries) >= minEntryCount {
 		c.byteCount -= c.entries[0].byteCount
 		c.entries[0], c.entries = cacheEntry{}, c.entries[1:]
 	}

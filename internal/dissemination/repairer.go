@@ -35,8 +35,9 @@ type flight struct {
 	recipientCount, receiptCount, childReceiptCount int
 	// transitTimes has those of the receipts before the first repair.
 	transitTimes []time.Duration
-	// quorumTime is the time to the (q-1)-th receipt with its hold time, or 0. No faulty member can lower it.
-	quorumTime time.Duration
+	// firstCopyTime is the time to the last receipt so far that names the member's parent, with its hold time. quorumTime is its value
+	// at the (q-1)-th receipt, or 0. It omits the repaired members, whose time would raise each timeout above the last.
+	firstCopyTime, quorumTime time.Duration
 	// The next of the repairs is due at sentAt + (repairCount+1) * timeout.
 	timeout     time.Duration
 	repairCount int
@@ -119,7 +120,9 @@ func (r *repairer) recordReceipt(now time.Duration, member int, received receipt
 		return false
 	}
 	sender.isConfirmed, sender.transitTime = true, min(max(elapsed-received.holdTime, 0), elapsed)
-	sender.isLost = received.source != sender.parent
+	if sender.isLost = received.source != sender.parent; !sender.isLost || tracked.repairCount == 0 {
+		tracked.firstCopyTime = elapsed
+	}
 	tracked.recipients[received.source].servedCount++
 	r.confirmedSequences[member] = tracked.sequence
 	tracked.receiptCount++
@@ -133,14 +136,15 @@ func (r *repairer) recordReceipt(now time.Duration, member int, received receipt
 		tracked.transitTimes = append(tracked.transitTimes, sender.transitTime)
 	}
 	if count == r.roster.GetQuorumSize()-1 {
-		tracked.quorumTime = elapsed
-		r.quorumTimes[tracked.defersReceipts] = [2]time.Duration{elapsed, r.quorumTimes[tracked.defersReceipts][0]}
+		tracked.quorumTime = tracked.firstCopyTime
+		r.quorumTimes[tracked.defersReceipts] = [2]time.Duration{tracked.quorumTime, r.quorumTimes[tracked.defersReceipts][0]}
 	}
 	switch {
 	case count == 1:
 		// Faulty forwarders may keep the message from f+1 honest members. On a slow uplink this child has waited for one copy.
-		copyCount := time.Duration(r.topology.shape.Fanout)
-		tracked.timeout, tracked.repairCount = max(copyCount*elapsed, 4*r.recentTransitTime)+r.slack, 0
+		// The wait of its vote for the stamp does not recur with each copy.
+		copiesTime := elapsed + time.Duration(r.topology.shape.Fanout-1)*sender.transitTime
+		tracked.timeout, tracked.repairCount = max(copiesTime, 2*elapsed, 4*r.recentTransitTime)+r.slack, 0
 	case tracked.repairCount > 0:
 		if count == r.roster.GetFaultBound()+1 {
 			// The earlier repairs may have followed forged receipts, so the honest members still get all later ones.
