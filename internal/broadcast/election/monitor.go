@@ -108,18 +108,22 @@ func (m *monitor) mayBeBeaten() bool {
 	return m.cycleCount >= 100 && m.cycleSum/m.cycleCount > m.getFloor()*tolerancePercent/100+m.member.Timing.SizeDelay
 }
 
-// getStallLimit returns the time by which one cycle may exceed the usual one. The complaints alone take n² messages,
-// and delay every host of a large group by more than a shorter stall would.
+// getStallLimit returns the time by which one cycle may exceed the usual one.
 func (m *monitor) getStallLimit() time.Duration {
-	const pairTime = 2 * time.Microsecond
-	memberCount := time.Duration(m.member.Roster.GetMemberCount())
-	changeTime := min(memberCount*memberCount*pairTime, m.member.Roster.Limits.BlockLifetime/4)
-	return max(m.applyBackoff(m.member.Timing.MinTimeout/4), m.getAllowance(), m.getHostLimit(), changeTime)
+	return max(m.applyBackoff(m.member.Timing.MinTimeout/4), m.getAllowance(), m.getHostLimit(), m.member.Timing.SizeDelay)
 }
 
-// getLimit is getStallLimit for the waits that span several cycles, or a change of relay.
-func (m *monitor) getLimit() time.Duration {
+// getBacklogLimit is getStallLimit for a cycle that follows a change of relay.
+func (m *monitor) getBacklogLimit() time.Duration {
 	return max(m.applyBackoff(m.member.Timing.MinTimeout/2), m.getStallLimit())
+}
+
+// getLimit is getStallLimit for the waits that span several cycles. In a large group those must outweigh
+// the cost of a change, after which the relay's first blocks miss their stamps and its tree needs repairs.
+func (m *monitor) getLimit() time.Duration {
+	const pairTime = 2 * time.Microsecond
+	memberCount := time.Duration(m.member.Roster.GetMemberCount())
+	return max(m.getBacklogLimit(), min(memberCount*memberCount*pairTime, m.member.Roster.Limits.BlockLifetime/4))
 }
 
 // getProcessorLimit returns the stall that processors as busy as this member's explain. The longer they make work wait, the larger the
@@ -149,7 +153,7 @@ func (m *monitor) getWarmUpTime() time.Duration {
 	if m.warmUpCount == 0 || !m.hasSentBlock {
 		return 0
 	}
-	return m.getLimit()
+	return m.getBacklogLimit()
 }
 
 // getCycleAllowance is at least a StampWindow, since on a fast network the votes wait that long for the end of a stamp.
