@@ -88,3 +88,55 @@ In the real run such replies took most of the link for over 20 s. They do not le
 The change does not help while the load exceeds the link. With 4 processes, a downlink of 2 MB/s and twice that load for 12 s, the node refused time for
 10 to 26 s of 35 before it, and for 13 to 30 s at `7a4f988` (four runs each, side by side). At 0.5 MB/s that was 33 s, and 28 to 33 s. At 8 MB/s neither refused.
 The probable cause is the blocks that the relay has queued for the node.
+
+## Rules and limits in detail
+
+As built at `5fcdb7032`.
+
+### Totality
+
+Certificates are transferable, and forwarding them does the work of Bracha's ready amplification.
+
+- A node announces its delivered heights to the peers of a rotation: to four promptly after a delivery, and to about four a second at least.
+  Up to 100 members, it tells every peer once in 0.67 s.
+- A node that stays behind a claim fetches from a claimant, which reads from its disk. Only certificates move a head. While replies arrive before the blocks with their links, it fetches each new claim at once.
+  If it gets no blocks, it also keeps a fetch waiting for the next delivery of a peer, which it draws among those that have answered such a fetch in time. A peer that follows others declines.
+- It asks the claimant whose last reply had the highest rate, within that peer's [share](../docs/architecture.md#bounded-state), or the one that it asked least recently if that rate is below a quarter of the best. Every 16th fetch goes to the one that has waited longest.
+  A rate counts only links that the node lacked when it asked, and that more than `f` peers, and most claimants, have claimed. A peer whose last fetch brought nothing is asked last, and delays no other.
+- In a reply, each sender's links form one chain that ends with a certificate. The repair of a damaged
+  link relies on this. Any length is accepted, and [omitted confirmations](release-time.md) come from other peers.
+- A fetch is repeated at a random claimant after twice the time that a reply takes at the best rate. Faulty peers cannot lower that rate, and each late fetch halves it until the next reply.
+  If more than `2f` peers claim the links, the wait also doubles with each repetition, up to 5 s. A reply has 32 KiB to 1 MiB: the size halves
+  while replies are missing or slow, and doubles after a prompt one. Fetches thus leave part of a slow downlink to time rounds. Those for older or damaged links start at 32 KiB.
+- A node whose lock stays undelivered relays its confirmation itself, or another echo if the round has expired, after a random wait and with backoff. Deliveries of older links do not restart that wait.
+  On slow links the wait is short only if the relay is idle or has served a later link. From its second attempt on, it first sends the links to all peers.
+  Busy hosts, and all members of a large group, together make about one attempt in each relay timeout, and it confirms every overdue link that the node holds.
+- A proof of equivocation spreads by gossip, and each node repeats its proofs to a random peer twice a second.
+
+A node that is not live, and until one poll or survey after it has become so, holds confirmed links back to keep [their order](../docs/guarantees.md#order-across-senders).
+A survey asks all peers for their confirmed heights, and takes each sender's `q`-th smallest. A voter of a large group first takes the heights of its [poll](../docs/architecture.md#the-lag-poll)'s certificates instead.
+The node delivers the link with the earliest stamp while it has the next link of every sender
+below that height. It holds at most 12 MiB (above 128 members, 96 KiB for each), and one run of each sender beyond that. Closed epochs and skipped history are merged in the same way.
+
+### The lag poll
+
+A node is live only while it has recent evidence, which gives [the bound on its lag](../docs/guarantees.md#the-lag-of-a-live-node).
+
+- It asks each peer for its locked heights, with a nonce, at intervals of 40% of the maximal lag. A reported lock may be outranked and never delivered.
+  So the node repeats the request, for the links that the peer has held since the first one.
+- Up to 100 members, an announcement also has the locked heights and its sender's trusted time. It counts as the reply to a request of that time,
+  aged against the node's own latest bound. So requests are needed only while announcements are missing or over 0.33 s old on arrival.
+- A peer confirms the node once the node's disk has delivered every link of the reply. The confirmation expires one maximal
+  lag after the request left. Losing the quorum or trusted time discards all confirmations.
+- The node is live while `q-1` peers confirm it. Any `n-q+1` honest peers include one of those.
+
+Above 100 members, one *collector* polls for all. A function of trusted time names it for each slot of `n` × 0.625 ms.
+
+1. A node sends it a nonce every 30% of the maximal lag, and for a [complete answer](../docs/api.md#complete-answers).
+2. After its slot, the collector proposes its delivered heights for all nonces, again with backoff. A member signs a proposal that covers the links
+   that it had locked when it first saw those nonces, and still holds.
+3. `q` signatures go to all through the tree. Once the node's disk has the heights, it verifies them, and counts them as every peer's reply.
+4. Without a certificate, the node asks a later collector each sixteenth of the maximal lag, and after 40% (twice the lag on a busy host) also every peer.
+   That time restarts while it has an overdue lock or fetches in bulk, since no poll can confirm it then. In bulk it asks four peers in each tick, to find suppliers.
+
+A member whose lock stays undelivered claims it to `n/16` peers, so that enough hold it to [finish it](../docs/architecture.md#totality).

@@ -88,3 +88,139 @@ Five budgets for bulk messages (own share, dilution by the waiting peers, side r
 A peer over its backlog is paused by the transport instead of holding its connection's goroutine and buffer. The budget for invalid envelopes and the refunds for replies are gone.
 
 `x/time/rate` was dropped and not built upon: its limiter takes a `time.Time`, holds a mutex and floats, cannot go into debt beyond its burst, and has no usable zero value.
+
+## Rules and limits in detail
+
+As built at `5fcdb7032`.
+
+### The tree
+
+Each member is the *root* of its own tree, and keeps it for as long as its process runs, across terms and for blocks and time rounds alike.
+The tree has the least depth at which no member needs more than 22 children. A member can get twice that *fanout*.
+
+| Members | Depth | Fanout |
+| --- | --- | --- |
+| Up to 23 | 1: direct sends, without envelopes or receipts | `n-1` |
+| 24 to 485 | 2 | `√n`: 8 of 61, 18 of 301 |
+| From 486 | 3 | `∛n`: 10 of 1,000 |
+
+1. The root sends each of its children an *envelope*: the message, a sequence number, and the parent of each member below that child.
+2. A *forwarder* passes the envelope on unchanged, before it verifies the message.
+3. Each member handles the message as if the root had sent it, and returns a *receipt*, which names the member that its first copy came from.
+
+The receipt of a block leaves in one packet with the vote, and states how long it has waited, so the root still learns the time of arrival. A loss then shows only when the vote is overdue. So up to
+100 members the root asks for receipts on arrival after a member has got a new parent, as all have in a new tree: for at most two blocks a second, after a burst of eight. Other messages are always confirmed on arrival.
+On fast links, each member also gets the first block of a new tree from two other children of the root, by [reference](../docs/dissemination.md#repairs).
+
+An envelope holds a 16-byte HMAC-SHA-256 for each member below the root's child, which covers the routes and the message. Its key joins two random shares that the root and that
+member exchange when they connect, so a restart of either invalidates all recorded envelopes. A member accepts a sequence once, and only from the root or its named parent.
+A forwarder therefore cannot forge, alter or replay a message, or have the root blamed for one. It can only drop or delay.
+
+#### Votes
+
+Above 100 members, a member sends each receipt, with its vote if there is one, to its *collector*: the root's child above it. Each such reply has an HMAC for the root, which takes it once. The collector
+passes on a *bundle* once it has all replies, or once the oldest has waited for half the [slack](../docs/dissemination.md#repairs) and for a sixteenth of the time since the message arrived.
+
+A collector can therefore only drop or delay replies, and to the root that is a lost or late message. The member gets a repair, repeats its reply directly, and moves to another parent.
+Each loss can double a cycle, so a collector that drops one reply at a time can slow about as many blocks as it has members.
+
+#### Repairs
+
+The root takes its timeout from the receipts of the same message, so it fits any bandwidth, distance and load. The *slack* is 125 µs × depth × fanout, or 2 ms at 61 members.
+
+| Receipts so far | The first repair is due after |
+| --- | --- |
+| None | Half of `block_lifetime` |
+| 1 to `f` | The time to the first, with its transit time for each further copy of the fanout. At least twice that time, four times the recent time of the root's children, and the slack |
+| From `f+1` | Twice the time to the (`f+1`)-th, and the slack |
+| From `q-1` | Also at least twice the time to the (`q-1`)-th, and the slack |
+
+The first `f` receipts may be forged, so it is at least the lesser time to a quorum of the last two such messages, without their repairs, and the slack. On [slow links](../docs/overload.md#slow-links) it is at least twice the time that the copies need.
+Up to eight repairs follow at that interval, which doubles while at most `f` members have confirmed. A member that gets no copy [catches up](../docs/architecture.md#totality).
+
+- **The first repair adds no load to the root's uplink.** It is a *reference*: an envelope without the message, for a forwarder that has served this message to
+  over half as many members as the best one. Each member keeps the last 2 MiB, or three messages, of the relay and of those that it forwards, and resolves references to one message for at most four times the fanout of members.
+- When a receipt names such a forwarder, that one also sends the member the later messages that took the failed route, so they arrive in order.
+- Later repairs, and a first one for which no forwarder qualifies, are direct copies: at most twice the fanout, and fewer while the root's own children have
+  not confirmed. The rest are references, spread over all members that have. No repair adds over 256 KiB to an uplink, or one copy if that is more (half the fanout for a first reference), and the root counts its unconfirmed ones. A replaced relay sends no more copies of a block, unless a quorum has it.
+
+A faulty member can always seem to need a repair. So only a member that has confirmed one of the last 32 messages gets references without limit. Of other repairs each
+gets one for every `n`/fanout messages, after a burst of eight. Beyond that the root repairs only its newest message, from the fifth repair on, and only for those members.
+
+#### Choosing parents
+
+A late receipt is the fault of the member or of one above it, and the root cannot tell which. So it counts only against that pair of member and parent. A
+faulty member can move only itself and those below it, and an honest one stays once all above it are honest.
+
+- A message's *delay* is its excess over the (`f/2+1`)-th earliest arrival and over a tolerance: the slack and a quarter of that arrival's time. It counts up to 16 tolerances.
+  Faulty members can claim to be early, so that arrival counts as at least a quarter of the time to a quorum of receipts.
+- A message is *lost* if its first copy came from another member than the parent. That adds 16 to the pair's mean at once, so one loss outweighs any jitter.
+- The root keeps each pair's mean delay over about 64 messages. A member moves when another parent's is clearly less. An untried parent counts as having none, and
+  those with timely children are preferred. One that has lost a message and serves fewer than half the fanout counts as having 8.
+- A member with a mean of 8 or more through every forwarder becomes a child of the root. Any faulty member can feign that, so it counts as a parent with 6 until it has served another.
+
+The same rule groups members by site: a forwarder at a third site adds a delay, so its children leave it.
+
+| Time to a quorum in ms, simulated, 61 members with a new tree | Median | Longest of 60 blocks, ten seeds |
+| --- | --- | --- |
+| No faults | 9.6 | |
+| 20 members withhold votes and receipts | 11.5 | 12 to 13 |
+| They withhold votes, and drop every copy | 11.5 | 13 to 19 |
+| They withhold votes, and drop only the copies whose receipts wait for the vote | 11.6 | 32 to 35 |
+| They withhold votes, and delay copies by up to 20 ms | 11.6 | 15 to 24 |
+
+A copy takes its sender 50 µs there, and a vote 5 to 10 ms (`go test ./internal/dissemination -run FaultyThird -v`).
+
+**Limits.** Faulty forwarders can add about the tolerance, or a third of a cycle, to every message, and a repair's time to some. If nearly all children of the root are faulty and delay
+everything equally, the root has no faster receipts to compare, and is [replaced](../docs/architecture.md#relays) as a slow relay.
+
+### Shards
+
+The tree passes a block through two uplinks eight times each, at 61 members. While a relay's [links are slow](../docs/overload.md#slow-links), it spreads that load over all members.
+
+1. The relay splits the block into one Reed-Solomon *shard* for each member, and sends each its own with a Merkle path.
+2. Each member sends its shard to all others.
+3. Any `q-1` shards with one Merkle root give the block. The honest members have that many, so there are no receipts or repairs.
+
+More than `f` members have then sent that root, and an honest one has it from the relay. So shards need no signature, and an altered one is merely missing.
+
+A member sends shards at the measured rate of its links, and holds none back for more than a quarter of `block_lifetime`. Time messages and votes thus pass them.
+
+| At 61 members and 1 MB/s | Tree | Shards |
+| --- | --- | --- |
+| Bytes that the busiest member sends | 8 times the block | 1.5 times the block, and 19 kB |
+| Time for 64 KiB, and for 256 KiB, by calculation | 1.0 s, 4.2 s | 0.24 s, 0.82 s |
+| Messages | 60 | 3,600 |
+
+The messages cost processor time, so fast links keep the tree. So do blocks for which it is faster (below 3 kB at 61 members), blocks above 1 MiB, and groups below 7 or above 256 members.
+A node keeps each member's last 64 shards, of blocks of 4 MiB in total.
+
+**When the links become slow,** a block may be in the tree. A forwarder omits its copies if they would take it over an eighth of `block_lifetime`,
+already once its probe has taken as long as on slow links. The relay sends the block again, in shards. If its own measurement takes over three eighths, its uplink has a backlog, and the block expires instead.
+
+### Budgets for peers
+
+The current relay has a budget only for what others forward. Every other peer is charged the estimated processor time of its messages. Where peers share a budget, the division is max-min fair: one that
+takes less than an equal share is never held back.
+
+| Messages | Budget | Beyond it |
+| --- | --- | --- |
+| Blocks, certificates, catch-up and rejoin replies of the successor and the previous relay | A third of a core for both | Deferred, so that the peer's votes pass them |
+| The same of other peers | A fifth of a core for all, after a burst of 50 ms each. Members that relay for themselves share one such burst. | Deferred |
+| The same of exposed members | A hundredth of a core for all | Deferred |
+| Deferred messages | 256 KiB for each peer | Blocks, pushes and messages above the connection's [allowance](../docs/network.md#limits) are dropped. One other is kept, and those behind it are dropped. The peer is paused only if certificates and rejoin replies alone exceed the limit. |
+| Short messages, time messages, shards, the replies to them, and envelopes that are forged or repeated | Half a core for all. From 44 members on, a twelfth of a core for one, after a burst of 83 ms. The bursts of all peers share one core. | The peer is paused, so TCP slows it down |
+| Heartbeats | 32 a second for each peer, after a burst of 64. Fewer above 100 members. | The connection is read more slowly |
+| Bytes of TLS beyond what full records need: short records, padding, key updates | 16 KiB a second for each peer, after a burst of 256 KiB. Fewer above 100 members. | The connection is read more slowly |
+| Invalid messages, submissions to a member that is no relay, and exposed members' blocks | 2 MB/s for all, after two windows each | The peer is paused |
+| Envelopes and shards that a member forwards for the successor, the previous relay or an opener | 1 MB/s for all and half of that for one, after a burst of 256 KiB + `n` kB. A message counts as at least 40`n` bytes. | Not forwarded, so the root repairs |
+| The same for the current relay | One message in 20`n` µs, after a burst of 2 s. A shard counts as one more for each 2,500 bytes. | Not forwarded |
+| Forged or repeated envelopes from one forwarder | 125/`n` MB/s, after a burst of 16 MiB. An envelope counts 2,500 bytes more than its size. | The member sends a *refusal*, and the forwarder omits it from that root's envelopes for 10 s |
+
+- A forwarder cannot check the tags of others. The last three budgets keep a faulty root from getting an honest forwarder paused.
+- A member forwards no block or certificate of any other member. Such a member relays only for itself, by direct sends.
+- A block, a certificate or a catch-up reply costs at least its measured time in the state machine. A block or push above 256 KiB from a member that is no relay costs 50 ns a byte, which is 4 MB/s for all.
+- At a relay, each submitted ready or opening entry costs 50 µs for the check against its chain, even if its signature is cached.
+- Of the messages of a closing that carry the same successor, only the first pays for its verification.
+- Links that deliver a batch, and entries that a relay puts in a block, are free.
+- After an invalid message, a peer's submissions are verified alone for ten minutes, and not in a batch with those of others.

@@ -75,3 +75,12 @@ Each did what its page says. Flags, settings, metrics, problem codes and the API
 
 **Not run:** the package's installation and systemd (it was only built), chrony, separate machines, and any group above five members. The figures in the pages on the protocol
 were compared with the code's named constants, which showed no mismatch. Those that the code derives at run time were mostly not traced.
+
+## From 66,000 words to a manual
+
+The README and `docs/` had grown to 66,000 words, mostly because each fix added its exception to a page. Shorter sentences would have made them denser still.
+So each page now has the ordinary case, and the limits on which a reader can act. That leaves about 38,000 words.
+
+- Lists of fields, flags, metrics, alerts and packages are left to the OpenAPI file, `--help`, the help texts, the alert rules and the package comments.
+- Timeouts, constants and rare cases of the protocols are at the end of their decisions' files here, with the commit at which they held. The code is their authority.
+- `formats.md` is not shortened, because a verifier needs every rule. It also has the synchronization log now.

@@ -108,3 +108,41 @@ All three pairs hold, and are now [assumptions](../docs/guarantees.md#assumption
 
 The [bound on false claims](recovery.md#false-claims-of-intact-state-k90) holds too. In its second run only the liar and the absent member have the link, so no query reveals it.
 Waiting for `n-q+1+f` claims in every case would stop `n-f` correct members of which one has a new disk, and a first start beside `f` absent members.
+
+## Rules and limits in detail
+
+As built at `5fcdb7032`.
+
+### Every start is a rejoin
+
+A node cannot always tell that its disk is an old copy, and `f` liars plus one node that forgot its votes can
+fork the group. So a clean stop, a crash, a restore, a wipe and a failed sync all take one path. A node
+that lost state counts among the `f` until it has rejoined.
+
+**As a voter**, the node:
+
+1. Waits until trusted time proves that every block it may have voted on has expired: `block_lifetime` from its start, and longer across a leap second.
+2. Sends a fresh nonce to all peers once it has a quorum and its links have settled, and keeps the answers that arrive within `block_lifetime`. The nonce
+   names a time after that wait. A peer answers only if it started before that time, and once the time has passed on its own clock, so a stopped counter causes no late vote. An answer
+   lists, per sender, the delivered head and the tips of the locks with their rounds, unless it has no lock and the heights of the node.
+   From 100 members on, a query with too few answers is repeated after a random delay, which doubles up to three times `block_lifetime`.
+3. Counts an answer once all of it is merged: each head is delivered here, and each tip is
+   locked here at its round or later, or is outranked or excluded. It may replace a part of an answer by a
+   later state from the same process. Answers and replies carry a random *process id* for this, because a
+   peer's next process may have lost its disk. Once at most `f` answers have heads that it lacks, the node asks one random peer at a time for each missing chain.
+   The timeout allows for the size of the chain and the [measured rate](../docs/overload.md) of the link, and outlasts the query. A reply to an earlier query supplies only its chain.
+   A peer that was asked in an earlier query is asked again only once no further answer is awaited, so a liar cannot get every request by answering first.
+4. Votes once `q-1` answers count and are on disk. It waits briefly for the other reachable peers first.
+
+Two more rules apply once more than `f` members have lost state, as in a [restore of the whole group](../docs/operations.md#restore-the-whole-group). Neither blocks a rejoin while at most `f` members lie, are absent or have lost state.
+
+- An answer says whether its member has [lost state](../docs/storage.md#lost-state). The node votes only if `n-q+1` members have not, itself included. Otherwise the group [recovers in a new epoch](../docs/epochs.md#recovery).
+  A node that has lost state needs `f` more such claims once more than `f` members report a loss. A node on a copy also needs them until every member outside `restore_without` has answered.
+  A first start is exempt: the epoch has no link, and neither the node nor more than `f` members are restored.
+- While fewer than `n-q+1` peers vote, the node goes on for as long as it fetches delivered links that it had not locked.
+
+**As a sender**, the node may have signed batches that it no longer knows. It first broadcasts an *opening entry*, which has a nonce and names the delivered link that it continues from.
+Each batch names its opening entry, so once the new one is delivered, no earlier batch can be. If the chain moves on first, the sender opens again, at most twice a second. It needs no sync before it sends.
+Ids are looked up only after the opening entry is delivered, when every earlier bulletin is either on disk or dropped for good.
+
+A signed batch is pending until it, a later opening entry or a closing is delivered. If it misses its [deadline](../docs/api.md#deadlines), the sender opens again, and then sends the other bulletins in new batches.

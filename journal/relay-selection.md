@@ -92,3 +92,63 @@ only opens a higher incarnation than the other. The group tried ranks 1, 2, 3, 6
 
 With 301 nodes on that machine, `large-byzantine-mixed.toml` failed one run of two at `7a4f988` (61 refusals, 6% steal) and one of two at `26956f4` (578 failed
 publishes, 12% steal). The passing runs had a p99 of 3.7 s (10% steal) and 2.2 s (2%). `large-steady.toml` and `large-mixed.toml` passed their one run at `7a4f988`.
+
+## Rules and limits in detail
+
+As built at `5fcdb7032`.
+
+### Relays
+
+Any node can relay, and a relay can only delay: it cannot forge, reorder or split a stream. Senders share one relay because shared
+blocks make the protocol cheap. A *cycle* is the time from a block to its certificate. Every member sees every cycle, and judges the relay by it.
+
+1. **Judge.** A cycle's *allowance* is twice the member's own round trips, sync and verification, or 1.25 times the median of the last four terms' mean cycles if that is more.
+   The *limit* is 15 ms, 0.94 ms for each member above 64, one allowance, or what the member's [own load](../docs/overload.md#busy-hosts) explains, whichever is most. The relay has failed if one cycle exceeds the recent ones by the limit, or if the excesses over the allowance,
+   which shorter cycles repay, add up to twice the limit, and at least 60 ms and `n²` × 4 µs. In that sum the allowance is at least `stamp_window`, since votes wait for stamps.
+   It has also failed if it is unreachable or *exposed*: proven to equivocate, or [running twice](../docs/network.md#two-processes-with-one-key).
+   From its first block on, a new relay gets four longer cycles for its backlog.
+   A busy member does not count the time in which a time round is overdue.
+   Above 100 members, no delay counts for one `block_lifetime` after a lapse of trusted time, since others may regain theirs later. Fallbacks and finishers wait that long too.
+   A busy host waits three times as long, also after its start.
+2. **Probe.** Before it blames a late relay, the member [measures its own links](../docs/overload.md#slow-links). If they are slow, the allowance grows instead.
+3. **Complain.** It signs a complaint for the next *term* and the present *slot* of trusted time: 120 ms, and `n` × 1.9 ms above 64 members. That goes to the relay and to six *collectors*, which the term and the slot name.
+   It renews the complaint in each slot until four timeouts after its last cause, so separate delays do not add up.
+   `3f/2+1` complaints of one slot are the term's certificate, so the liars can neither force nor prevent a change without a quarter of the others.
+   A collector sends it through its [tree](../docs/dissemination.md). Each member then tells log₂ `n` peers its term, and one that is behind asks for the certificate, so the liars cannot split the group either.
+4. **Draw.** A member's *ticket* is its output of a verifiable random function (ECVRF, RFC 9381) for that term. About 12 are low enough to be sent to all, with the member's first complaint or on the certificate.
+   The lowest ticket wins, except the previous relay's. Nobody can predict or improve a ticket, so the liars win about a third of the draws. A term without one is passed.
+   The term waits briefly for the remaining tickets and for the certificate in flight. Senders then submit their outstanding entries again, and name their last lock, which the relay requests if it lacks it.
+5. **Witness.** A sender whose batch has waited over three cycles complains, and submits it to all peers. They [judge the relay at first hand](../docs/architecture.md#witnesses), since nobody can tell a claim of omission from a lie.
+   A voter that the relay omits [follows its peers](../docs/architecture.md#totality), one hop behind.
+6. **Fallback.** A sender that still stays omitted relays for itself, for five block lifetimes at a time, so liveness depends on no other single node. All such senders together send at most half as many blocks as the relay.
+7. **Backoff.** The allowance doubles from the third term in a row without a certificate, and at most twice for failed terms beyond five and one in 10 s. It returns as cycles get fast.
+8. **Challenge.** After a minute, a busy relay that another could clearly beat is replaced, which renews the reference of rule 1. Above 64 members the gain must grow with the group, to 0.9 s at 1,000.
+
+The first term's number derives from the trusted hour, so no member can choose a key that wins it. Its certificate takes `q` members that can vote.
+
+#### Witnesses
+
+A *witness* forwards the entries that its own voting rules would echo, and times their delivery. If that takes four cycles and the limit, or 0.5 s more from 32 KiB on, it complains for 10 s.
+For a time that quadruples with each late batch, two random witnesses also get each of the sender's submissions. Two others get an overdue entry with each block, which extends that time. So a relay serves a sender through enough witnesses, or collects complaints until it is replaced.
+
+A faulty sender must not be able to have an honest relay blamed:
+
+- The relay queues forwarded entries whatever else their sender has submitted.
+- A sender that proposes its own link can make a voter reject the relay's, so such a block is signed. A voter passes that *self-proposal* to the relay, which shows it to the witnesses.
+- A witness times no sender that is exposed, has a recent self-proposal or a lock from another relay, or has used half of a burst. It times none on slow links.
+- For any other case, the complaints of witnesses end at most one term in 10 s, after four.
+
+#### Blocks
+
+- **Pacing.** One block is in flight, and it carries the previous certificate, so voters handle both with one wake-up and one sync. Two overlap if a full block
+  is queued, and up to five with slow disks or between distant sites. Only slow links shrink blocks.
+- **Stamps.** The relay predicts a block's arrival from the votes on its last 32 blocks, scaled to its size, without each one's `f` latest, and adds the present width of trusted time. A later stamp makes voters wait, so a relay that inflates it is visibly slow.
+- **Submissions.** While cycles take under 10 ms beyond the round trip, a sender submits up to three small batches in each at once. Other small batches, and all in a large group, share a packet with its next vote. Batches of 32 KiB or more leave at once. No block waits for a sender.
+- **Order.** Confirmations and opening entries go in first, then small batches, then large ones. A batch waits until its sender's link in an earlier block has its certificate.
+  Senders take turns. Each class may exceed the block's limit by one item, and later blocks omit it until that is repaid.
+- **Partial votes.** If some items lack a quorum, the relay certifies the others after a short wait, and retries those with the links that voters may lack.
+  Faulty members can reject first. So once a later vote would have completed an item, that sender's items wait twice as long as it took, for 6 s.
+  It asks a sender for links that it lacks itself. A confirmation that exceeds its sender's budget of retries is repeated within a second.
+- **Lost certificates.** A relay sends a certificate again if the block that carried it expires. A new relay repeats the confirmations
+  of its predecessor's last two blocks, whose certificates may have reached only some members.
+- **Signature checks.** A relay verifies the submissions that arrive together as one batch, and votes in groups of eight while it waits for the quorum. A voter with an invalid vote is ignored for a minute.

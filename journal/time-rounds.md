@@ -41,7 +41,7 @@ Without faults, a node sends 6.2 messages a second at 301 members and 6.3 at 1,0
 
 The opener sent the bundle and both certificates to every member: 776 kB a round at 61 members and 205 MB at 1,000. On a link of
 1 MB/s that is more than the time between rounds. The budget figures above predate this section, and
-[docs/time.md](../docs/time-rounds.md#forwarders) has today's bytes.
+[The last section](#rules-and-limits-in-detail) has later figures.
 
 | Option | Result |
 | --- | --- |
@@ -114,3 +114,85 @@ Microbenchmarks on one core of a shared AMD EPYC virtual machine: a bundle's 1,0
 Eighteen defects were seeded one at a time, among them the threshold `n-f` of those received, no drift widening, swapped counter bounds, no round id check,
 no expiry, no archive floor and no budget. Three survived at first: carrying a sample across a leap second, no probing of openers, and the linear stagger.
 Each now has a test that fails without the rule. 4,000 random schedules passed.
+
+## Rules and limits in detail
+
+As built at `5fcdb7032`.
+
+### Openers
+
+The **leader**, which is the opener of the newest round, opens the next at a third of `max_round_age`. Of overlapping rounds, that of the lowest index counts. From half of `max_round_age` the round is **overdue**, and the others take
+over, in an order that they draw at random each time. They back off while rounds fail. A node also opens a round for
+`?fresh=true` requests, which share it; when its source jumps; in a small group on fast links, when an omitted member's anchor is half expired; and now and then while its time is wide or a reachable
+member's reading is missing. So an opener that delays or picks readings cannot keep the role.
+
+An opener waits briefly for members beyond the `n-f` that it needs. After a failure or an omission it waits for all, up to a
+sixteenth of `max_round_age` and longer after repeated failures. The wait widens the readings, so it is shortened if it has made them too wide.
+
+Each member can cause a burst of 4 rounds. Beyond that, the members that open rounds share about 5% of each node's core equally.
+Up to 100 members, each may always open two rounds per `max_round_age`. A node verifies one bundle and two certificates for each
+such round, and no signature that it did not ask for. Reading the messages counts against the peer's [budget](../docs/dissemination.md#budgets-for-peers).
+
+**A member that a round omits** still takes time from it. It pings the round's members, and bounds the round's instant by the `f+1`-th latest of their nonces.
+While its round is overdue, it also asks three peers for theirs in each twelfth of `max_round_age`.
+
+**Priority.** Above 100 members, a node votes for any round only while all of them take it under a twelfth of `max_round_age` to verify. Otherwise it votes for the leader's, and while that is overdue,
+for that of the **designated** opener, which a hash of the time names. That member also opens the first round. Members agree on it only if they have the same `max_round_age`.
+
+### Forwarders
+
+The opener sends the bundle and both certificates through [its forwarding tree](../docs/dissemination.md). Nonces, paths and readings
+travel directly, so forwarders do not widen a round. A certificate that overtakes its bundle is verified with it.
+
+| Bytes sent in one round, 61 members, simulated | Opener | Busiest other |
+| --- | --- | --- |
+| Without forwarders | 776 kB | 1 kB |
+| No faults | 118 kB | 107 kB |
+| `f` members drop copies | 118 kB | 149 kB |
+| `f` members delay copies, and send no votes or receipts | 241 kB | 177 kB |
+
+The opener's figure is the median of nine rounds, and the other the maximum (`go test ./internal/clock -run OpenerTraffic -v`).
+In the simulation, with no other traffic, 61 members keep time on uplinks of 1 MB/s, also if `f` of them drop copies.
+
+### Busy hosts
+
+A round costs each node `7n/3` signature checks, so overlapping rounds can saturate a host. Each node estimates the **work time** of a round: six times the delay
+of its timers or, above 100 members, of its time to verify `n` signatures, and at most a third of `max_round_age`. A host is **busy** if that exceeds
+5 ms + `n` × 0.25 ms and, up to 100 members, a 32nd of `max_round_age`. Only a busy host also counts the observed duration of rounds, so a slow opener cannot make a host seem busy.
+
+| Rule | Effect |
+| --- | --- |
+| A round for `?fresh=true`, or to replace an opener, starts at least three work times after the last | Requests at different nodes share rounds. On a very busy host they wait for the regular one. |
+| Takeovers are two work times apart, and an opener's timeouts grow with the work time | Slow rounds finish, and cause no others. |
+| A busy node other than the leader that sees another member's round waits for it once, above 100 members also after each of its steps, and then draws a new takeover rank | Takeovers seldom overlap. |
+| A leader whose round still needs votes after a third of `max_round_age` opens the next beside it, above 100 members | A round may take two thirds of `max_round_age`. |
+| A node that is receiving a round fetches no other copy of it for two work times | A slow node verifies each round once. |
+| The first round of a large group waits while peers are still connecting | It omits few members. |
+
+Busy hosts may share their processors, and an opener then gets too little of them while the others work. So for a minute after its processors made it busy, a node of a large group also follows these rules.
+
+| Work | Rule |
+| --- | --- |
+| Blocks | While the newest round is older than 70% of `max_round_age`, a relay sends one in each `block_lifetime`, and senders repeat nothing. |
+| The requests to all peers for a rejoin, or for a [poll](../docs/architecture.md#the-lag-poll) without a collector | They wait in that time, and otherwise leave over about 3 s at 1,000 members. |
+| The [scrub](../docs/storage.md#failures), the review of release times and the fetch of earlier rounds | A whole group of busy hosts scrubs for half a second, starts 2 reviews and sends 500 queries each second. |
+| [Confirmations in place of the relay](../docs/architecture.md#totality) | They wait while the newest round is that old. A whole group of busy hosts makes about one attempt in each relay timeout. |
+| The fetch of past days' checkpoints | A whole group of busy hosts starts at most about 2 each second. |
+| Its [state for the fault margin](../docs/operations.md#fault-margin) | It reports a lapse of time up to `max_round_age` later, and its start up to six times that. |
+
+On [slow links](../docs/overload.md#slow-links) the work time is at least the time to send 2 kB for each member, in a group of any size. Up to 100 members, a node then
+waits only for a round that has its nonce.
+
+The time to verify also extends the timeouts of [relays](../docs/architecture.md#relays).
+
+### Narrowing
+
+A round is about `2(b-a)` wide. Nodes narrow it. Each reading carries an **anchor**: the source's interval at
+a value of the signer's counter. A ping maps that counter to the node's own, within the ping's round trip. The node applies the rule
+of a round's [step 4](../docs/time.md#rounds) to the mapped anchors and intersects the result with step 5. A liar's pongs affect only its own anchor. An anchor expires
+with its round, or once its member's next one is more than 1 ms wider on either side, and a pong after `max_round_age` plus two poll intervals. Narrowing never extends the life of a round.
+
+Above 100 members, a node pings a third of its peers in each `max_round_age`, and answers their pongs. That is about 100 messages a second at 1,000 members, so it does so only
+while its rounds are wider than 16ρ × `max_round_age` (38 ms) and its host keeps up with them. In a smaller group it pings each peer with its [periodic packet](../docs/network.md#failure-detection), or by itself every 0.8 s. Each ping also answers the peer's last one, and states
+how long that has waited, as in NTP's symmetric mode. The answer's own journey gives the lower bound, and that of the answered ping the upper one. The width
+cannot be less than the sources' error plus the round trips to the source and to the peers, and grows by 2ρ between updates.

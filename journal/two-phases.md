@@ -37,3 +37,38 @@ A skeleton with two phases had a p50 of 22 ms where the product had 72, and 36 t
 and its p99 from 106 to 344 ms to 57 to 62. The later work on [the block's path](cheap-blocks.md) did not move that measurably. Bursts gained nothing, and their slowest bulletin was later in all three pairs.
 
 The tables that those figures replace are in `docs/performance.md` at `f04fa9c`.
+
+## Rules and limits in detail
+
+As built at `5fcdb7032`.
+
+### Rules for progress
+
+Four more rules keep faulty members from outbidding an honest proposer for ever. Agreement needs none of them.
+
+- Only the sender and the group's relay propose fresh links. A sender that proposes an undelivered height itself excludes the relay, until that block expires or the term ends.
+- The relay may replace a sender's fresh link four times, and then once in each relay timeout.
+- Other members may have a lock echoed again once the node has held it for two relay timeouts.
+- After a certificate has replaced a lock, the node echoes only such older locks of that sender for one relay timeout.
+
+A node that rejects an echo for a conflicting lock sends that lock to the sender or relay that asked, and after a conflict of certificates to any member that asked.
+
+### Bounded state
+
+| Resource | Bound |
+| --- | --- |
+| Undelivered batches of a sender | 32, and the roster's [`window_bytes`](../docs/setup.md#limits) |
+| Locks of a sender | 64, of which the last 32 can only be opening entries, and `window_bytes`. They stay in memory. |
+| Blocks that await a certificate or an ancestor | 256 and 16 MiB from the group's relays, and as much from all others, with 5 for each. The oldest are evicted. |
+| Votes that wait for a sync or for their round | 5 for the group's relay, and 1 for each other member |
+| Payload rate of a sender | The roster's `sender_bytes_per_second` |
+| Opening entries of a sender | 4 a second, in bursts of 8 |
+| Entries and links that a sender makes a relay send again | 33 entries, one set of links of at most 128 KiB, or 122 KiB a second, in bursts of 6 s |
+| Submissions that all witnesses forward | 6,250 or 31 MB a second, in equal shares, after eight for each sender and witness |
+| The work that a peer's messages cause | [Budgets for peers](../docs/dissemination.md#budgets-for-peers) |
+| Locks, deliveries and votes that wait for a sync | 32 MiB with their certificates, then blocks, certificates and catch-up wait |
+| Catch-up served from disk | 64 MiB/s, in equal shares, and one waiting fetch per peer. A share is at least 1 MiB/s while the peer's heights advance and the total stays within that rate, so the total can reach twice the rate. |
+| Undelivered links served from memory | 32 MiB/s, in equal shares. A peer above its share gets no reply. |
+| Accepted bulletins that wait for a batch | [The publish queue's](../docs/overload.md#where-load-is-limited) size and age, then 429 |
+
+Nothing is queued for a slow peer beyond the transport's fixed queue. It catches up from disk.

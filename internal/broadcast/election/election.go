@@ -1,5 +1,5 @@
 // Package election chooses the group's relay. It affects only speed: voters serve every relay, and
-// a sender can relay for itself. docs/architecture.md states the rule.
+// a sender can relay for itself. journal/relay-selection.md states the rule.
 package election
 
 import (
