@@ -323,7 +323,7 @@ So a node measures its own links before it reacts.
 | Sender | Its window drops to an `n`-th of what spreads in `block_lifetime`, and to no less than 2 KiB. |
 | Blocks | They travel as [shards](../docs/dissemination.md#shards), already while the first reply is awaited. They leave at the measured rate, so that other messages pass them. One is in flight, and small ones leave the links idle for half of the time. |
 | Fetches | A reply is limited to what the links carry in 0.3 s, but not below 32 KiB or one certified chain. Fetches for a catch-up or a repair wait their turn. Their replies take up to a third of the uplink, in equal parts for the peers that ask. |
-| Time rounds | The opener waits for the nonces of all members, up to half of `max_reading_width`. A member whose nonce is in a running round [postpones its own](../docs/time-rounds.md#busy-hosts). |
+| Time rounds | The opener waits for the nonces of all members, up to half of `max_reading_width`. A member whose nonce is in a running round [postpones its own](../docs/time.md#busy-hosts). |
 
 `quorate-harness run scenarios/low-bandwidth.toml` offers 61 nodes 3,000 bulletins/s, and limits every link to 1 MB/s for 15 s.
 Delivery continues at about 300 bulletins/s, and the excess gets 429. In [some runs](../docs/performance.md#other-loads) a few members lose time at the drop.
