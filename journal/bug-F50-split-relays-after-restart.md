@@ -5,6 +5,8 @@ kept their term and its relay, and refused up to 41% of their publishes at 3,000
 
 **Cause.** Terms are not stored. A restarted quorum begins again at the hour's first term, and follows a higher one only if `f+1` members request it. A member never lowered its term.
 
+**Superseded** by [a term's certificate](collected-complaints.md), which the restarted members take from a survivor.
+
 **Fix.** A member gives up its term once it knows the requests of a quorum, and at most `f` of them reach that term. It then joins the others' term as a starting member does.
 The liars cannot cause this: of the `q` members that requested the term, `f+1` are honest, and hold it until they restart.
 

@@ -2,10 +2,43 @@
 
 **Found by** the project's own runs on 100 machines. **Open.** [The runs](thousand-on-separate-machines.md#second-cluster) have the traces and the changes so far.
 
-A change of relay takes `2n²` messages, and the polls of lagging members as many again. Neither is built on a collector yet. The simulator showed the cost of faulty relays at 301 members, 0.7 to 1.4 s each,
-but has no flood of that size and no backfill.
+Four loops were found. Each grows with the group, and none shows at 61 members.
+
+| Loop | Evidence | Change |
+| --- | --- | --- |
+| A change of relay took `2n²` messages, and every sender's lock with its certificate. The backlog then kept large batches out of the blocks. | 1.0 to 1.4 million messages on the cluster, and 1.9 million in the simulator | [Collected complaints](collected-complaints.md) |
+| After a stall every member polled all peers, and then surveyed them. | Up to 2.9 million messages in 5 s | No poll can confirm a member with an overdue lock, or one that fetches in bulk, so those wait for the collectors. A voter's survey takes the poll's certificates. |
+| [Repairs by leaves were ignored](#why-a-new-relay-got-no-quorum), so an honest relay was replaced before its tree had learned the faulty forwarders. | Quorums after 1 to 5 s, even for empty blocks | Leaves keep the relay's blocks. |
+| [Each reply of a catch-up was compared with `f+1` peers](#the-comparison-of-each-reply). | 6 MB of queries in 5 s from a member that fetched 1 to 7 replies | One comparison while the quorum lasts |
+
+## Why a new relay got no quorum
+
+**Wrong guess.** Its first blocks of 1 MB would be too large for a new tree, since they took 1.2 to 3 s to the median voter. Those relays were faulty, and sent 1,000 direct copies.
+Each kept its term for 7 to 10 s, as a new relay's cycle could take 4 s. That is now 1.8 s.
+
+- **Only forwarders kept a block.** The budgets decide whether a node forwards an envelope, and that call also keeps the message. They declined for a member without children. The tree's own simulator has no budgets,
+  so its tests passed. In a tree of 1,000, nine in ten holders are leaves: a repair for 129 members reached 17 to 38 of them.
+- **The first repair waited for the stamp ten times.** Below `f+1` receipts the timeout was the fanout times the first one's time, which includes the vote's wait.
+- **Each timeout included the last repair.** Its floor was the time to the last quorums, so it rose to 2.5 s while each needed a repair.
+
+Simulated with 500 members, of which 166 drop or delay copies and three in four of those withhold votes, a new relay's first cycles fell from 0.8 to 1.0 s to 0.3 to 0.5 s. At 1,000 they take 0.5 to 0.6 s.
+
+**Tried, and not kept.** Receipts on arrival for a large group's unsettled tree saved about 0.15 s in the first block only, and cost the relay 2`n` packets. An allowance that grows with the block's size,
+and references that include the first cycles of a term, did not end the series of changes at 301 simulated members with flooding liars. That series remains: the lag grows to 5 s there.
+
+## The comparison of each reply
+
+A node that has restarted, or lost its quorum on a starved machine, asks its peers whether fetched links lie on a [discarded branch](bug-K92-discarded-branches.md). It did so for each reply, one at a time,
+with a query of 4 to 18 kB to each of 334 to 1,000 peers. These were the backfill messages of the traces. Meanwhile the fetch timed out and was repeated, which lengthened the queue. The simulator lacks this step.
+
+A peer vouches for a time, and not for links. So the node now keeps those times until its own quorum changes, which is the assumption under which a live node skips the comparison.
+
+What remains of a fetch is cheap. With a real store, 40 s of the load of 1,000 members are 140 replies and 138 MB. Reading, decoding, verifying with IFMA, merging and committing them took 2.6 s on one machine, with the files in memory.
+Parallel fetches were therefore not built: ten returning members on six cores would be short of processors first.
 
 ## Why the returning members did not catch up
+
+These two causes were found earlier.
 
 **Wrong guess.** The locks that a rejoin merges would be replaced faster than it fetches them. In the simulator, with 101 and 201 members under load, a tenth of them rejoined with their first query.
 Its members share certificates in memory, and its replies have no limit in bytes, so it cannot show the cause.
@@ -22,9 +55,6 @@ The limit now grows by 96 KiB for each member above 128. `TestLargeGroupNeedsFew
 **The returning members asked each other for locks.** A member requests only tips above heads that it has reached, and while it lags, those are the tips of other lagging members.
 One that sent 1,000 requests in 5 s completed 5 fetches, against 25 at members that sent none. A member now requests no lock while over `f` answers have heads that it lacks.
 
-**Still open.** Neither change has run on separate machines. A second of history takes about 4 fetches, one at a time, and the traced members completed 5 a second.
-A stall of the queue takes the replies of `f+1` peers, which is a minute at that rate. After a long outage, the next links of quiet senders can be in so many blocks that they reach the new limit too.
-The returning members also sent up to 4,000 backfill messages a second, of about 55 bytes. The trace does not have their kind.
+**Still open.** A stall of the queue takes the replies of `f+1` peers. After a long outage, the next links of quiet senders can be in so many blocks that they reach the new limit too.
 
-**The marked test** assumes those 5 fetches a second, although replies with fewer certificates may be faster. The refusals after a change of relay have no test: 101 simulated members with slower processors
-refuse from the same factor on, 9, with and without the relay's failure.
+**The marked test** assumes the 5 fetches a second that were traced with the comparisons.

@@ -40,4 +40,4 @@ A block now reserves items for them, and two blocks overlap once a full one is q
 
 **Tried, and not kept.** A new relay's first two blocks mostly miss their stamps. A first prediction from the predecessor's cycles avoided about half of those misses at 500 members, but the voters waited longer, and the lag did not fall.
 
-**Not changed.** The stall limit stays at 2 s for 1,000 members. Healthy cycles on the shared machines varied from 140 to 700 ms, and a change still costs a new tree and those misses.
+**The limits.** One cycle of 1,000 members may now stall for 0.9 s, in place of 2 s. The excesses may still add up to 4 s. Healthy cycles on the shared machines varied from 140 to 700 ms, and a change still costs a new tree and those misses.
