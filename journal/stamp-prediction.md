@@ -18,3 +18,9 @@ Too late, and every voter waits. All figures are simulated time.
 A wrong guess: the p99 of 400 ms at three sites was not the predictor. Members that have just started hold their deliveries, and
 under load each survey takes 300 ms. Three phases were slow enough to start that they missed this ([K142](bug-K142-load-at-a-cold-start-is-held.md)). Once all members are current,
 p50 / p99 are 61 / 78 ms, against 97 / 111 ms.
+
+## A lower cap on the effect of past stalls
+
+A trace of `byzantine-mixed` at 61 nodes showed waits of 6 to 10 ms in every cycle for 0.6 s after a change of relay, and of 12 to 19 ms in the retry after a missed stamp.
+Replayed on five traces, a cap of the median plus half a window lowered the mean cost of three cycles by up to 3 ms. With real processes on a quiet host, in turn, the p99 was
+96, 87, 78 and 84 ms against 203, 73, 101 and 76, which shows no gain. One simulated test of bulk senders on slow links failed with it, so it was not kept.
