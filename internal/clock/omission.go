@@ -45,12 +45,27 @@ func (n *Node) advanceOmission(now time.Duration) {
 		floor := Estimate{Earliest: n.getTimeFloor(now), EarliestAt: now}.Project(nonceAt, n.config.Drift).Earliest
 		n.adoptRound(omission.round, &session{nonceAt: nonceAt, pathAt: omission.deliveredAt, floor: floor}, now)
 	}
-	if !omission.hasPinged && now >= omission.nextPingAt && n.isRoundOlder(n.timing.roundInterval, now) {
+	mayPing := !omission.hasPinged && now >= omission.nextPingAt
+	if mayPing && n.isRoundOlder(n.timing.roundInterval, now) && !n.hasExpired(omission.round, now) {
 		omission.hasPinged, omission.nextPingAt, omission.pongCount = true, now+n.timing.roundInterval/2, 0
-		for index := range omission.round.Readings {
-			if member := omission.round.Readings[index].Member; member != n.config.Self && n.members[member].isReachable {
-				n.sendPing(member, now)
-			}
+		n.pingReaders(omission.round, now)
+	}
+}
+
+// hasExpired reports whether both the envelope and the source put round before the age at which it could give time.
+func (n *Node) hasExpired(round *evidence.Round, now time.Duration) bool {
+	earliest := min(n.getLeapEnvelope().Project(now, n.config.Drift).Earliest, n.getSourceInterval(now).Earliest)
+	return n.trusted.envelope.isSet() && round.Interval.Latest.Add(n.timing.roundLifetime) < earliest
+}
+
+// pingReaders pings n-f members with a valid reading in round, of which f+1 are honest.
+func (n *Node) pingReaders(round *evidence.Round, now time.Duration) {
+	count, start := n.config.Roster.GetAgreementSize(), n.config.Random.IntN(len(round.Readings))
+	for offset := range round.Readings {
+		reading := &round.Readings[(start+offset)%len(round.Readings)]
+		if count > 0 && reading.State == evidence.SourceValid && reading.Member != n.config.Self && n.members[reading.Member].isReachable {
+			count--
+			n.sendMessage(reading.Member, &PingMessage{CounterID: n.counterID, Counter: now})
 		}
 	}
 }

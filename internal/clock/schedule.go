@@ -133,7 +133,8 @@ func (n *Node) scheduleAfterRound(opener int, nonceAt, now time.Duration) {
 	schedule := &n.schedule
 	// Members may order concurrent rounds differently, so among those the lowest index leads.
 	isConcurrent := nonceAt <= max(schedule.leaderRoundAt+n.timing.roundInterval/2, schedule.leaderAdoptedAt)
-	if schedule.leader == noLeader || opener <= schedule.leader || !isConcurrent {
+	hasPrecedence := opener == schedule.leader || opener < schedule.leader && now-nonceAt < n.timing.roundLifetime
+	if schedule.leader == noLeader || hasPrecedence || !isConcurrent {
 		schedule.leader, schedule.leaderRoundAt, schedule.leaderAdoptedAt = opener, nonceAt, now
 	}
 	schedule.failureCount, schedule.leaderBundleCount, schedule.yieldedUntil, schedule.awaitedSession = 0, 0, 0, nil
