@@ -3,6 +3,8 @@ package acceptance
 import (
 	"fmt"
 	"net/http"
+	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -67,7 +69,11 @@ func TestBucketSurvivesAnOutageAWrongCredentialDamageAndAWipe(t *testing.T) {
 	checkEqual(t, "tombstones after the failures", len(server.ListKeys(t, ".superseded")), 0)
 
 	terminateNode(t, n)
-	damagedKey := server.ListKeys(t, ".export")[0]
+	keys, directory := server.ListKeys(t, ".export"), server.DownloadBucket(t)
+	damagedKey := keys[slices.IndexFunc(keys, func(key string) bool { // No read needs a file that has only opening entries.
+		output := runCommand(t, 0, "verify", "--roster", c.rosterPath, "--list", "--json", filepath.Join(directory, key))
+		return strings.Contains(output, records[0].Digest)
+	})]
 	server.DamageObject(t, damagedKey)
 	startNodes(t, n)
 	for _, published := range records {

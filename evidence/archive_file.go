@@ -2,6 +2,7 @@ package evidence
 
 import (
 	"bufio"
+	"cmp"
 	"crypto/sha256"
 	"errors"
 	"fmt"
@@ -152,10 +153,11 @@ func (r *Roster) IndexArchive(input io.Reader) (*ArchiveIndex, error) {
 		} else if len(frame.body) == 0 {
 			return index, r.verifySignedEnd(frames, &manifest)
 		}
-		reader := codec.NewReader(frame.body)
+		body, err := r.decompressSegment(&manifest, frame.body)
+		reader := codec.NewReader(body)
 		codec.ReadList(reader, "certificate", 2*maxSegmentDeliveryCount, func() *Certificate { return r.ReadCertificate(reader) })
 		count += int(reader.ReadUint32())
-		if err := errors.Join(frame.verifyChecksum(), reader.Err()); err != nil {
+		if err := errors.Join(frame.verifyChecksum(), cmp.Or(err, reader.Err())); err != nil {
 			return nil, frame.addLocation(err)
 		}
 		frame.body = nil
@@ -214,10 +216,11 @@ func (a *ArchiveIndex) ReadSegment(file io.ReaderAt, index int) (deliveries []De
 		return nil, 0, err
 	}
 	expected.body = frame.body
-	if err := expected.verifyChecksum(); err != nil {
+	body, err := a.roster.decompressSegment(&a.manifest, frame.body)
+	if err := cmp.Or(expected.verifyChecksum(), err); err != nil {
 		return nil, 0, expected.addLocation(err)
 	}
-	reader := codec.NewReader(frame.body)
+	reader := codec.NewReader(body)
 	deliveries = a.roster.ReadDeliveries(reader, maxSegmentDeliveryCount)
 	for position := 0; position < len(deliveries) && reader.Err() == nil; position++ {
 		if batch := deliveries[position].GetBatch(); batch != nil {

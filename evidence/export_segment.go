@@ -26,7 +26,11 @@ type exportSegment struct {
 
 func (r *Roster) verifySegment(manifest *ExportManifest, frame exportFrame, needsBulletins bool) *exportSegment {
 	segment := &exportSegment{frame: frame, needsBulletins: needsBulletins, checksumErr: frame.verifyChecksum()}
-	reader := codec.NewReader(frame.body)
+	body, err := r.decompressSegment(manifest, frame.body)
+	if segment.err = err; err != nil {
+		return segment
+	}
+	reader := codec.NewReader(body)
 	segment.deliveries = r.ReadDeliveries(reader, maxSegmentDeliveryCount)
 	if segment.err = reader.Err(); segment.err != nil {
 		return segment

@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"io"
 
+	"github.com/klauspost/compress/zstd"
+
 	"github.com/hillcrest-clearing/quorate/internal/codec"
 )
 
@@ -19,6 +21,8 @@ type ExportWriter struct {
 	coverage *exportCoverage
 	// checksum is that of the last frame written.
 	checksum Digest
+	// compressor is nil unless segments are compressed.
+	compressor *zstd.Encoder
 
 	// The segment in progress.
 	deliveries   []Delivery
@@ -179,7 +183,7 @@ func (w *ExportWriter) flushSegment(end segmentEnd) error {
 	for _, delivery := range remaining {
 		w.addDelivery(delivery)
 	}
-	return w.writeFrame(body)
+	return w.writeFrame(w.compressSegment(body))
 }
 
 func (w *ExportWriter) writeFrame(body []byte) error {

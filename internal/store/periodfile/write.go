@@ -92,6 +92,7 @@ func (d *Directory) writeExport(path string, plan *Plan, writeLinks func(write f
 	}
 	writer, err := d.rosters.NewArchiveWriter(output, plan.Ranges)
 	if err == nil {
+		writer.EnableCompression()
 		err = writeLinks(writer.Write)
 	}
 	if err == nil {
