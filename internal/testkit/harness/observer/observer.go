@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"net/http"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -95,11 +96,12 @@ func (o *Observer) IsReady(ctx context.Context) (isReady bool) {
 	return err == nil && isReady
 }
 
-// HasHistory reports whether the node's status counts no bulletin that it has yet to fetch.
+// HasHistory reports whether the node's status counts no bulletin that it has yet to fetch, and reports no missing archive file.
 func (o *Observer) HasHistory(ctx context.Context) bool {
 	var status client.Status
 	exchange, _ := o.getJSON(ctx, "/v1/status", &status)
-	return exchange.IsSuccess() && status.Storage.UnfetchedCount == 0
+	return exchange.IsSuccess() && status.Storage.UnfetchedCount == 0 &&
+		!slices.ContainsFunc(status.Problems, func(problem client.Diagnosis) bool { return problem.Code == "archive_unavailable" })
 }
 
 // ReadCounters returns the counters of the node's process.
