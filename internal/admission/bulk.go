@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"time"
 
+	"github.com/hillcrest-clearing/quorate/internal/broadcast/local"
 	"github.com/hillcrest-clearing/quorate/internal/ratelimit"
 	"github.com/hillcrest-clearing/quorate/internal/transport"
 	"github.com/hillcrest-clearing/quorate/internal/wire"
@@ -88,6 +89,10 @@ func (c *Controller) computeBulkCost(peer int, kind wire.Kind, size int, work Wo
 	cost := EstimateCost(size, work.SignatureCount)
 	if kind == wire.KindBlock {
 		cost += voteCost
+		if share := c.getBulkShare(peer); share == c.ordinary {
+			// Honest members that relay for themselves together send at most half as many blocks as the relay may.
+			cost = max(cost, 2*local.ComputeTiming(c.roster).MinCycleTime/share.divisor)
+		}
 	}
 	// The engine's work depends on its state, so no estimate from the message bounds it.
 	cost = max(cost, work.EngineTime)
