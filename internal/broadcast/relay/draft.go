@@ -138,6 +138,9 @@ func (d *draft) takeClass(source *queue, taken class) bool {
 // takeTurn moves sender's step, or its next entries if they are of one class. Small batches may follow a large one.
 func (d *draft) takeTurn(source *queue, sender int, taken class) {
 	queued, countBefore := &source.senders[sender], d.CountItems()
+	if source.member.Now.Counter < queued.pausedUntil {
+		return
+	}
 	if taken == stepClass && queued.isStepDue {
 		queued.isStepDue, source.itemCount = false, source.itemCount-1
 		d.addStep(sender)

@@ -42,6 +42,8 @@ type submissions struct {
 	observed *wire.Confirmation
 	// stepHeight is the height of the lock, or 0 for the last.
 	stepHeight uint64
+	// Until pausedUntil, the sender gets no turn.
+	pausedUntil time.Duration
 	// failedHead is that of the last fresh link that voters have rejected.
 	failedHead evidence.Head
 	// keepsTurn is true if the sender precedes the others of its class. keptHeight is that of the last link for which it has.
@@ -85,6 +87,14 @@ func (q *queue) tryCharge(rate *ratelimit.Bucket, baseCost time.Duration, size i
 // isRepeating reports whether sender has used half of its burst of repetitions.
 func (q *queue) isRepeating(sender int) bool {
 	return q.repeatRates[sender].GetDebt(q.member.Now.Counter) > repeatBurst/2
+}
+
+// pauseRetries follows a rejection of sender. From the third in a row on, its retry waits
+// as long as a voter rejects all echoes after the replacement of a lock. An earlier one would only use up the burst.
+func (q *queue) pauseRetries(sender int) {
+	if now := q.member.Now.Counter; q.repeatRates[sender].GetDebt(now) > linkTime {
+		q.senders[sender].pausedUntil = now + q.member.GetStepTimeout()
+	}
 }
 
 // addEntry queues entry, unless it is queued already, or exceeds its sender's window or rate.

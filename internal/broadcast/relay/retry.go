@@ -42,6 +42,9 @@ func (r *Relay) retryFailedItems(closed *tally) {
 		r.arrivals.recordMiss(closed)
 	}
 	for _, sender := range rejectedSenders {
+		if closed.quorumAt != 0 {
+			r.queue.pauseRetries(sender)
+		}
 		// A block without a quorum shows no missing lock, and the network may be the cause.
 		if closed.quorumAt != 0 && !r.queue.tryAddLinks(sender, r.ports.Chains.GetCertified(sender)) {
 			r.postponeConfirmation(sender)

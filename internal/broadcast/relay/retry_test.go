@@ -155,3 +155,12 @@ func TestRejectedItemWaitsOneRelayTimeoutForTheMissingVote(t *testing.T) {
 	r.vote(block, 3)
 	roletest.RequireEqual(t, "echo", r.Certifies(r.takeUnverified(1)[0], block.Proposed[0].Ready.Digest), true)
 }
+
+// A voter rejects every echo of a sender for one step timeout after the replacement of a lock.
+func TestRetriesOutlastThePauseOfAVoter(t *testing.T) {
+	r := startRelay(t, 4)
+	r.Member.RelayTimeout = 10 * r.Member.Timing.TickInterval
+	link := r.lock(r.buildLinks(roletest.Sender, 1)...)
+	roletest.RequireBetween(t, "count of blocks in the pause", len(r.rejectBlocks(r.Member.GetStepTimeout())), 1, 3)
+	roletest.RequireLinks(t, "locks after the pause", r.rejectBlocks(r.Member.GetStepTimeout())[0].Locks, link)
+}
