@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/hillcrest-clearing/quorate/evidence"
+	"github.com/hillcrest-clearing/quorate/internal/broadcast/local"
 	"github.com/hillcrest-clearing/quorate/internal/transport"
 	"github.com/hillcrest-clearing/quorate/internal/wire"
 )
@@ -134,5 +135,17 @@ func TestFullBacklogDropsBlocksAndPausesForOtherMessages(t *testing.T) {
 		if held := c.peers[other].backlog.bytes; held > len(test.data)+backlogOverhead {
 			t.Errorf("%s: the backlog holds %d bytes, expected one message at most", test.name, held)
 		}
+	}
+}
+
+func TestOrdinaryPeersGetHalfAsManyBlocksAsTheRelayMaySend(t *testing.T) {
+	const duration = time.Minute
+	c, totalCount := newTestController(61), 0
+	for _, count := range floodBulk(c, duration, []int{4, 5, 6, 7}, buildMessage(wire.KindBlock, 1), Work{}) {
+		totalCount += count
+	}
+	expected := int(duration / local.ComputeTiming(c.roster).MinCycleTime / 2)
+	if totalCount < expected*95/100 || totalCount > expected*105/100 {
+		t.Errorf("%d blocks are processed, expected about %d", totalCount, expected)
 	}
 }
