@@ -150,6 +150,10 @@ func (r *Relay) HandleLocked(link *evidence.Link, certificate *evidence.Certific
 	if certificate.Relay == r.member.Self {
 		r.QueueLinkConfirmation(link.Ready.Sender, max(queued.stepHeight, link.Ready.Height))
 		queued.needsRepetition, queued.hasForeignLock = false, false
+		if link.Ready.Time == r.member.Roster.ComputeRound(&certificate.BlockHeader) {
+			// The voters accept fresh links again. They reject all descendants of a rejected link, so those are not the sender's fault.
+			queued.failedHead = evidence.Head{}
+		}
 	} else if r.isGroupRelay {
 		// A step for this lock would compete with a fresh link in flight, whose outcome queues one.
 		if queued.hasForeignLock = true; !r.hasOpenProposal(link.Ready.Sender) {
