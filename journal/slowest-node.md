@@ -22,7 +22,7 @@ Each cell has p50 / p90 / p99 in ms. The first two runs are of a build with prof
 | No scrub, no renewal of `ORIGIN` and no sync of the audit log, as a bound | 32.1 / 39.8 / 49 | 29.9 / 40.3 / 66 | 30.1 / 38.1 / 50 | no: each is a promise |
 
 **Profile-guided optimization** gains nothing. With a profile of all 61 nodes, the p50 / p99 of whole runs was 32.9 / 60 and 31.1 / 57 against 30.9 / 56, and the user time 2.22 and 2.23 times the system time against 2.19.
-The hot code is assembly or the kernel. It doubles the time of a build, and was not kept.
+It doubles the time of a build, and was not kept.
 
 A quarter of the size for the archive's writes, log files that have their full size from the start, and an archive that is never synced ran only on a host that withheld 22 to 174 s. No difference showed through that noise.
 
@@ -30,6 +30,21 @@ A quarter of the size for the archive's writes, log files that have their full s
 
 In 28 s the group wrote 14.4 GB in 756,000 requests, with 76,000 flushes. That is 4.6 times the bodies, where batches need 2.4: a small block's certificate and its padding weigh more. About 2 GB are the zeros of the log's growth, which ends.
 Each node has about 150 commits a second, against three other periodic syncs and a checkpoint every 1 to 4 s.
+
+## Bursts
+
+Each run had two bursts of 10,000. These are the median latencies of their bulletins in ms, without the bursts that [met a change of relay](bug-burst-after-a-change-of-relay.md) and took over a second at the median.
+
+| Variant | p50 of each burst | Kept |
+| --- | --- | --- |
+| None | 701, 717, 601, 608 | |
+| Log files with their full size from the start | 690, 685, 612, 643, 587, 625 | no |
+| The archive is never synced, as a bound | 545, 594, 567, 692, 615 | no |
+| Both | 712, 590, 557, 652, 581 | no |
+| Blocks of 1 MiB | 677, 704, 709, 731, 668, 679 | no |
+| Data on a memory file system | 781, 704, 765 | |
+
+So the disk's other writes are about a tenth of a burst. A sender's batch waits for the certificate of its previous block, so the blocks of one burst never overlap, and each passes through the tree and the verification in turn.
 
 ## Wrong guesses
 

@@ -63,7 +63,7 @@ A node that rejects an echo for a conflicting lock sends that lock to the sender
 | Votes that wait for a sync or for their round | 5 for the group's relay, and 1 for each other member |
 | Payload rate of a sender | The roster's `sender_bytes_per_second` |
 | Opening entries of a sender | 4 a second, in bursts of 8 |
-| Entries and links that a sender makes a relay send again | 33 entries, one set of links of at most 128 KiB, or 122 KiB a second, in bursts of 6 s |
+| Entries and links that a sender makes a relay send again | 33 entries, one set of links of at most 128 KiB, or 122 KiB a second, in bursts of 6 s. Once a fresh link has its certificate, the entries that were rejected before are free. |
 | Submissions that all witnesses forward | 6,250 or 31 MB a second, in equal shares, after eight for each sender and witness |
 | The work that a peer's messages cause | [Budgets for peers](../docs/dissemination.md#budgets-for-peers) |
 | Locks, deliveries and votes that wait for a sync | 32 MiB with their certificates, then blocks, certificates and catch-up wait |
