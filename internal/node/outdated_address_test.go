@@ -2,15 +2,12 @@ package node
 
 import (
 	"context"
-	"errors"
 	"net"
 	"slices"
-	"strings"
 	"testing"
 
 	"github.com/hillcrest-clearing/quorate/evidence"
 	"github.com/hillcrest-clearing/quorate/internal/keyfile"
-	"github.com/hillcrest-clearing/quorate/internal/nodeerror"
 	"github.com/hillcrest-clearing/quorate/internal/testkit/testroster"
 )
 
@@ -59,13 +56,8 @@ func TestNewHostOfAMemberWhosePeerAddressNeverAnswers(t *testing.T) {
 	c.installNextKey(c.hosts[3], next.NodeKeys[3])
 	c.configureIdleHost(c.hosts[3], successor)
 	ctx := c.startWithOutdatedOverrides()
-	c.waitUntilReady(c.hosts[0])
-	var violation error
-	c.waitUntil("the adoption or a refusal", func() bool {
-		violation = c.hosts[0].ApplyRoster(ctx, successor)
-		return violation == nil || errors.Is(violation, nodeerror.ErrNoQuorum) && strings.Contains(violation.Error(), "node-3 at")
-	})
-	c.requireNoError(violation)
+	// A pause of this process for minProbeTimeout causes one refusal. If the first candidate uses up the timeout, every call is refused.
+	c.waitUntil("the adoption", func() bool { return c.hosts[0].ApplyRoster(ctx, successor) == nil })
 }
 
 func TestIdleNodeFetchesTheClosingFromCorrectedAddresses(t *testing.T) {
