@@ -44,6 +44,18 @@ func waitUntilMoved(t *testing.T, n *node) {
 	})
 }
 
+// waitUntilArchived waits until an archive file of n has published. Right after its delivery a bulletin
+// may be only in the write-ahead log, where waitUntilMoved does not see it.
+func waitUntilArchived(t *testing.T, c *cluster, n *node, published record) {
+	t.Helper()
+	waitUntil(t, fmt.Sprintf("an archive file of %s has %s", n.name, published.getPath()), func() bool {
+		return slices.ContainsFunc(listArchiveFiles(t, n), func(path string) bool {
+			_, output, _ := captureCommand(t, "verify", "--roster", c.rosterPath, "--list", "--json", path)
+			return strings.Contains(output, published.Digest)
+		})
+	})
+}
+
 // publishLinks publishes count bulletins with ids at each of senders, each in a link of its own.
 func publishLinks(t *testing.T, prefix string, count int, senders ...*node) (records []record) {
 	t.Helper()
@@ -131,6 +143,7 @@ func TestLostArchiveFilesAreNamedAndRestored(t *testing.T) {
 		records = append(records, publishLinks(t, fmt.Sprint(len(records), "-"), 1, n)...)
 		return len(listArchiveFiles(t, n)) >= 3
 	})
+	waitUntilArchived(t, c, n, records[len(records)-1])
 	waitUntilMoved(t, n)
 	killNodes(c.nodes...)
 	paths := listArchiveFiles(t, n)
