@@ -17,6 +17,8 @@ Details that mattered:
 
 - **Exposed members' complaints count.** The first version omitted them, as before. A random schedule then never started a term, since `q` included an exposed member. A faulty collector would count them anyway.
 - **A collector's tree is no longer new when it relays.** Its first block then lacked the spare routes, and a stall rose from 47 to 75 ms. They now depend on whether the tree has carried a block.
+- **Certificates never expire, and no member stores its term.** After a restart of all members, one liar replayed 20 old ones and forced 20 changes. Rejecting old ones would split the survivors from
+  the restarted members. So a member takes them, and from the second one that precedes its start it requests a first term above them. A replay then causes two changes for each earlier start in that hour.
 - **The term cannot wait for all requests any more.** It waits 5 to 10 ms for tickets instead.
 
 ## Measured

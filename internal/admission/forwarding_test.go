@@ -104,7 +104,8 @@ func TestLeafResolvesReferencesToTheRelaysOverlappingBlocks(t *testing.T) {
 			envelope := &dissemination.Envelope{Root: root, Sequence: sequence, Message: block}
 			leaf.receiveData(0, root, dissemination.EncodeEnvelope(envelope), recipient)
 		}
-		reference := &dissemination.Envelope{Root: root, Routes: []dissemination.Route{{Member: recipient, Parent: self}}, Message: block[:1]}
+		routes := []dissemination.Route{{Member: recipient, Parent: self}}
+		reference := &dissemination.Envelope{Root: root, Routes: routes, Message: block[:1]}
 		if sent := leaf.receiveData(0, root, dissemination.EncodeEnvelope(reference), recipient); len(sent) != expectedCount {
 			t.Errorf("the leaf sends %d copies for member %d, expected %d", len(sent), root, expectedCount)
 		}

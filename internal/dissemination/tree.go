@@ -209,7 +209,8 @@ func (t *Tree) resolveReference(envelope *Envelope) *Arrival {
 	return &Arrival{Envelope: envelope, Children: envelope.ListChildren(t.self), data: EncodeEnvelope(envelope)}
 }
 
-// Forward keeps an envelope for references, and passes it on to its children. The driver decides whether its root may use this member's bandwidth.
+// Forward keeps an envelope for references, and passes it on to its children.
+// The driver decides whether its root may use this member's bandwidth.
 func (t *Tree) Forward(arrival *Arrival) {
 	data := bytes.Clone(arrival.data)
 	if arrival.IsNew {

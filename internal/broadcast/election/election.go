@@ -191,8 +191,7 @@ func (e *Election) Tick() {
 	}
 	switch relay := e.relays.Current; {
 	case e.terms.current == 0:
-		// Terms rise by one from a value that depends on the time, so no member can choose a key that wins them.
-		e.terms.requestTerm((uint64(e.member.Now.Time.Earliest)/uint64(firstTermPeriod) + 1) * wire.FirstTermSpacing)
+		e.terms.requestFirstTerm()
 	case e.IsTermEnding():
 	case relay == local.NoMember || e.member.Now.Counter-e.startedAt > maxTermLength && e.monitor.mayBeBeaten():
 		e.terms.sendComplaint()

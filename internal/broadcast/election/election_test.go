@@ -120,7 +120,7 @@ func (e *testedElection) startTerm(term uint64, ticket *wire.Ticket) {
 	if e.agreed = term; ticket != nil {
 		e.receive(wire.Term{Purpose: wire.TermCandidacy, Number: term, Ticket: ticket}, 1)
 	}
-	e.HandleTermCertificate(&wire.TermCertificate{Term: term})
+	e.HandleTermCertificate(&wire.TermCertificate{Term: term, Slot: ComputeSlot(e.Roster, e.GetTime())})
 	e.update()
 }
 

@@ -24,6 +24,7 @@ type terms struct {
 	mayDraw   func() bool
 	isExposed func(member int) bool
 	collector collector
+	createdAt time.Duration
 	// current is the term of certificate, which has been known since startedAt. It is 0 before the first term.
 	current     uint64
 	certificate *wire.TermCertificate
@@ -49,7 +50,7 @@ type terms struct {
 func newTerms(member *local.Member, lottery Lottery, mayDraw func() bool, isExposed func(member int) bool) terms {
 	memberCount := member.Roster.GetMemberCount()
 	return terms{
-		member: member, lottery: lottery, mayDraw: mayDraw, isExposed: isExposed, excluded: local.NoMember,
+		member: member, lottery: lottery, mayDraw: mayDraw, isExposed: isExposed, excluded: local.NoMember, createdAt: member.Now.Counter,
 		collector:  collector{roster: member.Roster, complaints: make([][]*wire.Complaint, memberCount)},
 		statements: make([]wire.Term, memberCount), hasForged: make([]bool, memberCount),
 	}
@@ -71,6 +72,13 @@ func (t *terms) hasAsked() bool { return t.requested > t.current }
 
 // sendComplaint tells the collectors that the current relay has failed.
 func (t *terms) sendComplaint() { t.requestTerm(t.current + 1) }
+
+// requestFirstTerm asks for a term above those that follow from the current one. Terms rise by one
+// from a value that depends on the time, so no member can choose a key that wins them.
+func (t *terms) requestFirstTerm() {
+	periodCount := uint64(t.member.Now.Time.Earliest) / uint64(firstTermPeriod)
+	t.requestTerm((max(periodCount, t.current/wire.FirstTermSpacing) + 1) * wire.FirstTermSpacing)
+}
 
 // requestTerm starts or extends a complaint, which stands for a few timeouts.
 func (t *terms) requestTerm(term uint64) {
@@ -134,6 +142,8 @@ func (t *terms) handleCertificate(certificate *wire.TermCertificate) {
 	if certificate.Term <= t.current {
 		return
 	}
+	// A restarted member needs one certificate that precedes its start. If a quorum gets a further one, a faulty member replays them.
+	mayBeReplay := t.current != 0 && certificate.Slot < t.getSlot(t.createdAt-t.member.Now.Counter)
 	t.drawTicket(certificate.Term)
 	t.excluded = getOwner(t.winners[0])
 	if t.winners = [2]*wire.Ticket{t.winners[1]}; certificate.Term != t.current+1 {
@@ -144,7 +154,9 @@ func (t *terms) handleCertificate(certificate *wire.TermCertificate) {
 	for member := range t.statements {
 		t.considerTicket(member)
 	}
-	t.gossipStatus()
+	if t.gossipStatus(); mayBeReplay {
+		t.requestFirstTerm()
+	}
 }
 
 // drawTicket announces this member's ticket for term to all, once, if it may win. The relay draws none.

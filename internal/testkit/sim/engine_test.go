@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"math"
 	"slices"
 	"testing"
 	"time"
@@ -146,8 +147,9 @@ const handoverTime = 10 * time.Millisecond
 
 var electionKinds = []wire.Kind{wire.KindTerm, wire.KindComplaint, wire.KindTermCertificate}
 
+// buildTermCertificate returns a certificate whose slot precedes no member's start.
 func buildTermCertificate(roster *evidence.Roster, term uint64) *wire.TermCertificate {
-	certificate := &wire.TermCertificate{Term: term}
+	certificate := &wire.TermCertificate{Term: term, Slot: math.MaxInt64}
 	for member := range wire.ComputeComplaintThreshold(roster, term) {
 		certificate.Signatures = append(certificate.Signatures, evidence.MemberSignature{Member: member, Signature: validSignature})
 	}
