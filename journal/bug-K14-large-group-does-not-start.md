@@ -123,7 +123,7 @@ Three runs of `thousand-lying-sources.toml` on 32 cores with IFMA, with [the cha
 | Run | Result |
 | --- | --- |
 | Before overlapping rounds and the rule for concurrent leaders | Ready after 56 s. No round failed while 333 sources lied, and about 60 lapses were logged in the 25 s of load. 91 of 145 publishes got 201, and 39 got 504: trusted time was 1.7 s wide. |
-| Two runs with them, beside other jobs | The first round began after 55 and 69 s, against 28 s, so neither was ready within 90 s. All nodes lost their time during the rejoin. |
+| Two runs with that rule, and a leader that overlapped its own rounds, beside other jobs | The first round began after 55 and 69 s, against 28 s, so neither was ready within 90 s. All nodes lost their time during the rejoin. |
 
 An idle group's round takes about 1 s. Under load each of its four phases takes 1 to 3 s, and the opener once needed 6 s for its first 1,000 messages: it has one thread, and a thousandth of a saturated machine.
 The rejoin's 1.6 million messages saturate it for about 10 s. So what remains needs a rejoin that is not all-to-all, or rounds whose opener does not handle each member's messages.

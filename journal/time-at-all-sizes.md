@@ -54,7 +54,10 @@ Wrong guesses, each found by more seeds or by a real run:
 
 - **The first seed that passed proved nothing.** Three of the next five failed. The leader waited for faulty designated openers, and up to 3.3 s for silent members after each omission. It now does neither on a busy host.
 - **Two leaders persisted** among 1,000 real nodes for most of a minute. Rounds took 4 to 6 s, so each leader's own always looked newer. Rounds now count as concurrent if one began before the other was adopted.
-- **Those two leaders also prevented lapses.** With one, two rounds in a row of 5.0 and 5.6 s cost 560 nodes their time. So a slow round now overlaps the next, unless verification is what makes it slow.
+- **Those two leaders also prevented lapses.** With one, two rounds in a row of 5.0 and 5.6 s cost 560 nodes their time. So rounds must overlap, unless verification is what makes them slow.
+- **The leader is the wrong member to overlap them,** since it is the bottleneck. In the group simulator, 101 members need 2 s for a message to all peers, and start. They had time for 43 to 70% of a minute before all this (6 seeds),
+  50 to 59% without overlap, and 15 to 40% if the leader opened its next round early. With the designated member's round beside it, they have 68 to 79%, and open about 22 rounds in place of about 40.
+  Not waiting a third of `max_round_age` after the last request gave 76 to 85%, for 30 rounds. Each takes 1,000 real nodes on 32 cores most of a second, so that was not taken.
 - **Priority made cold starts worse.** Four rounds opened before any host knew their cost, and nodes then followed different leaders. On hosts that need 3 s, up to 45% of the next 40 s were refused, against 10% before.
   The designated member now opens the first round: 7 of 8 seeds refuse nothing, and the other 0.2%.
 - **A vote phase that timed out discarded its votes.** With a round trip of 120 ms and `f` faulty forwarders, every first attempt failed just before its quorum. Late votes now finish it.

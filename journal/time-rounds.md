@@ -126,7 +126,7 @@ over, in an order that they draw at random each time. They back off while rounds
 `?fresh=true` requests, which share it; when its source jumps; in a small group on fast links, when an omitted member's anchor is half expired; and now and then while its time is wide or a reachable
 member's reading is missing. So an opener that delays or picks readings cannot keep the role.
 
-An opener waits briefly for members beyond the `n-f` that it needs. After a failure or an omission it waits for all, up to a
+An opener waits briefly for members beyond the `n-f` that it needs. After a failure, or an omission on an idle host, it waits for all, up to a
 sixteenth of `max_round_age` and longer after repeated failures. The wait widens the readings, so it is shortened if it has made them too wide.
 
 Each member can cause a burst of 4 rounds. Beyond that, the members that open rounds share about 5% of each node's core equally.
@@ -165,7 +165,7 @@ of its timers or, above 100 members, of its time to verify `n` signatures, and a
 | A round for `?fresh=true`, or to replace an opener, starts at least three work times after the last | Requests at different nodes share rounds. On a very busy host they wait for the regular one. |
 | Takeovers are two work times apart, and an opener's timeouts grow with the work time | Slow rounds finish, and cause no others. |
 | A busy node other than the leader that sees another member's round waits for it once, above 100 members also after each of its steps, and then draws a new takeover rank | Takeovers seldom overlap. |
-| A leader whose round still needs votes after a third of `max_round_age` opens the next beside it, above 100 members | A round may take two thirds of `max_round_age`. |
+| The designated opener does not wait for a round that began a third of `max_round_age` ago, unless verification is what makes rounds slow | A round may take more than half of `max_round_age`. |
 | A node that is receiving a round fetches no other copy of it for two work times | A slow node verifies each round once. |
 | The first round of a large group waits while peers are still connecting | It omits few members. |
 

@@ -59,7 +59,7 @@ type Node struct {
 	stateSummary stateSummary
 	stateVersion uint64
 
-	// attempt is the round that this node is opening, or nil. slowAttempt is its previous one if that still needs votes, or nil.
+	// attempt is the round that this node is opening, or nil. slowAttempt is the last one whose votes were late, or nil.
 	attempt, slowAttempt *attempt
 	schedule             schedule
 	load                 load
@@ -131,7 +131,6 @@ func (n *Node) HandleTimer(now time.Duration) {
 		n.dropOldSessions(now)
 		n.sendInventory(now)
 		n.scheduleProbe(now)
-		n.overlapSlowAttempt(now)
 		n.requestInventories(now)
 		n.scheduleDesignatedRound(now)
 	}

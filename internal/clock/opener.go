@@ -23,8 +23,7 @@ const (
 
 // attempt is a round that this node is opening.
 type attempt struct {
-	id       uint64
-	openedAt time.Duration
+	id uint64
 	// waitsForAll is true if the attempt gives stragglers the whole timeout.
 	waitsForAll bool
 
@@ -55,22 +54,9 @@ type attempt struct {
 
 func (n *Node) openRound(now time.Duration) {
 	n.counters.OpenedRounds++
-	n.attempt = &attempt{
-		id: n.config.Random.Uint64(), openedAt: now, waitsForAll: n.schedule.takeFullWait(), isAwaited: make([]bool, len(n.members)),
-	}
+	n.attempt = &attempt{id: n.config.Random.Uint64(), waitsForAll: n.schedule.takeFullWait(), isAwaited: make([]bool, len(n.members))}
 	n.startPhase(n.attempt, phaseNonces, now)
 	n.broadcastMessage(&OpenMessage{AttemptID: n.attempt.id})
-}
-
-// overlapSlowAttempt keeps the leader's period on a busy host. Rounds in sequence would each have to take under half of MaxRoundAge.
-func (n *Node) overlapSlowAttempt(now time.Duration) {
-	isSlow := n.attempt != nil && n.attempt.phase == phaseVotes && now-n.attempt.openedAt >= n.timing.roundInterval
-	// Hosts that spend a period on verifying each round would only queue them.
-	isAffordable := roundVerifyFactor*max(n.load.verifyTime, n.load.echoTime) < n.timing.roundInterval*3/4
-	if isSlow && isAffordable && !n.isSmallGroup() && n.hasLeaderPriority(n.config.Self) && !n.isInLeap(now) {
-		n.slowAttempt = n.attempt
-		n.openRound(now)
-	}
 }
 
 func (n *Node) startPhase(attempt *attempt, next phase, now time.Duration) {

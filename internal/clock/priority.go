@@ -91,7 +91,9 @@ func (n *Node) isDesignatedOpener(now time.Duration) bool {
 
 // scheduleDesignatedRound runs once a tick. A host that can afford all rounds does not know whether the others can.
 func (n *Node) scheduleDesignatedRound(now time.Duration) {
-	if now >= n.schedule.yieldedUntil && n.isDesignatedOpener(now) {
+	// If a round is slow because of its opener, a second one beside it keeps the period. If verification is slow, it would only queue.
+	mayOverlap := n.canAffordRound(n.getRoundCost()) && now > n.schedule.foreignOpenAt+n.timing.roundInterval
+	if (mayOverlap || now >= n.schedule.yieldedUntil) && n.isDesignatedOpener(now) {
 		n.schedule.openAt = min(n.schedule.openAt, now)
 	}
 }
