@@ -42,21 +42,26 @@ func (r *Relay) retryFailedItems(closed *tally) {
 		r.arrivals.recordMiss(closed)
 	}
 	for _, sender := range rejectedSenders {
-		if closed.quorumAt != 0 {
-			r.queue.pauseRetries(sender)
-		}
-		// A block without a quorum shows no missing lock, and the network may be the cause.
-		if closed.quorumAt != 0 && !r.queue.tryAddLinks(sender, r.ports.Chains.GetCertified(sender)) {
-			r.postponeConfirmation(sender)
-			continue
-		}
-		for _, entry := range entries[sender] {
-			if r.queue.tryChargeRepeat(sender, repeatTime, chain.GetPayloadSize(entry)) {
-				r.queue.addEntry(entry)
-			}
-		}
-		r.QueueConfirmation(sender)
+		r.retrySender(sender, entries[sender], closed.quorumAt != 0)
 	}
+}
+
+// retrySender queues sender's rejected entries and its confirmation again, within its budget.
+func (r *Relay) retrySender(sender int, entries []evidence.Entry, hasQuorum bool) {
+	// A block without a quorum shows no missing lock, and the network may be the cause.
+	if hasQuorum {
+		r.queue.pauseRetries(sender)
+		if !r.queue.tryAddLinks(sender, r.ports.Chains.GetCertified(sender)) {
+			r.postponeConfirmation(sender)
+			return
+		}
+	}
+	for _, entry := range entries {
+		if r.queue.tryChargeRepeat(sender, repeatTime, chain.GetPayloadSize(entry)) {
+			r.queue.addEntry(entry)
+		}
+	}
+	r.QueueConfirmation(sender)
 }
 
 // keepTurnUnlessRejected takes a failed item of closed. A fresh link keeps its turn if the block has expired or missed its stamp.
