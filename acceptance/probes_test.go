@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"net/url"
 	"os"
+	"regexp"
 	"slices"
 	"testing"
 	"time"
@@ -67,9 +68,22 @@ func (w *workload) probeTime(n *node, isFresh bool) {
 		if expected != answer.Round.interval || maxCoverage < len(c.nodes)-c.faultBound {
 			w.addViolation("round rule: %v, expected %v with coverage %d", result, expected, maxCoverage)
 		}
-	} else if roundResult.status != 0 && n.startTime.Load() < result.sendTime.UnixNano() {
+	} else if roundResult.status != 0 && n.startTime.Load() < result.sendTime.UnixNano() && !n.hasRestartedItselfSince(result.sendTime) {
 		w.addViolation("round retention: %v", roundResult)
 	}
+}
+
+// executionPattern matches what a node logs after it has closed its API, and before it executes a staged binary.
+var executionPattern = regexp.MustCompile(`(?m)^time=(\S+) level=INFO msg="executing the staged binary"`)
+
+// hasRestartedItselfSince takes a true time. Such a restart does not change n.startTime.
+func (n *node) hasRestartedItselfSince(instant time.Time) bool {
+	log, _ := os.ReadFile(n.directory + ".log") // A missing log shows no restart.
+	hostTime := hostOrigin.Add(instant.Sub(trueOrigin)).Truncate(time.Millisecond)
+	return slices.ContainsFunc(executionPattern.FindAllSubmatch(log, -1), func(match [][]byte) bool {
+		loggedTime, err := time.Parse(time.RFC3339, string(match[1]))
+		return err == nil && !loggedTime.Before(hostTime)
+	})
 }
 
 // probeRecord asks for a recent record, or for the last one that was confirmed before n started.
