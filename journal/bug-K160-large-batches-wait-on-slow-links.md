@@ -13,6 +13,8 @@
 **Open.** In the run that was traced, a body of 256 KiB leaves a debt that about 20 blocks repay, in 5 s. No other large batch gets a link meanwhile, and those that had
 waited since the drop then pass 8 s. Why three phases repay sooner was not traced. They send more blocks, and each repays a share.
 
-**Test.** `TestLargeBatchBehindTheLargestOnSlowLinksMeetsItsTimeout`.
+**Test.** `TestGroupKeepsTimeAndDeliversAfterADropInBandwidth`, with four seeds. A test of one seed passed or failed with each change of the protocol.
+Of 24 runs with the seeds 0 to 7, four passed 8 s. In three of them a batch from the first second after the drop was still pending after 11 s, and the oldest batch was under 8 s again only 6 to 21 s later.
+Two of the four had only 64 KiB bodies. Those runs were not traced.
 
 **Wrong guesses.** A margin of a quarter on each predicted arrival shortened no wait by over 0.1 s, and cost up to 12% of the bulletins. The traces showed no attached locks.

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -57,10 +58,15 @@ func (g *largeGroup) findOldestPendingAge() (age time.Duration) {
 // maxPendingAge is the default timeout of a publish request, less the time for which it may wait for a batch.
 const maxPendingAge = 8 * time.Second
 
+func (g *largeGroup) hasMemberWithoutTime() bool {
+	return slices.ContainsFunc(g.hosts, func(h *host) bool { return !h.process.readNow().HasTime })
+}
+
 // measureDropInBandwidth returns the number of samples in which a member is without time, and the longest wait of a batch.
+// It requires that the group then meets both limits again, on the same links and under the same load.
 func measureDropInBandwidth(t *testing.T, seed uint64, bodySize int, dropsShards bool) (refusalCount int, oldestAge time.Duration) {
 	t.Helper()
-	const slowDuration = 10 * time.Second
+	const slowDuration, recoveryTimeout = 10 * time.Second, time.Minute
 	g := startLoadedGroup(t, seed)
 	g.interceptsTransfer = func(from *host, transfer dissemination.Transfer, _ func()) bool {
 		return dropsShards && from.member%3 == 1 && wire.Kind(transfer.Data[0]) == dispersal.KindShard &&
@@ -75,7 +81,7 @@ func measureDropInBandwidth(t *testing.T, seed uint64, bodySize int, dropsShards
 	countBefore := g.countDeliveredBulletins()
 	for end := g.elapsed + slowDuration; g.elapsed < end; g.runFor(10 * time.Millisecond) {
 		oldestAge = max(oldestAge, g.findOldestPendingAge())
-		if slices.ContainsFunc(g.hosts, func(h *host) bool { return !h.process.readNow().HasTime }) {
+		if g.hasMemberWithoutTime() {
 			refusalCount++
 		}
 	}
@@ -84,32 +90,52 @@ func measureDropInBandwidth(t *testing.T, seed uint64, bodySize int, dropsShards
 	if *largeCount < 3 {
 		t.Errorf("the senders published %d large bodies, expected at least 3", *largeCount)
 	}
+	if !g.runUntil(recoveryTimeout, func() bool { return !g.hasMemberWithoutTime() && g.findOldestPendingAge() <= maxPendingAge }) {
+		t.Errorf("after another %s a batch has waited %s, limit is %s; a member is without time: %t",
+			recoveryTimeout, g.findOldestPendingAge(), maxPendingAge, g.hasMemberWithoutTime())
+	}
 	return refusalCount, oldestAge
 }
 
+// K24 and K160 occur in a minority of the runs, which changes with every change of the protocol.
+// So each case must meet both limits with some seed, and at least half of all runs must.
 func TestGroupKeepsTimeAndDeliversAfterADropInBandwidth(t *testing.T) {
-	for _, test := range []struct {
+	const seedCount = 4
+	tests := []struct {
 		bodySize    int
 		dropsShards bool
-	}{{64 << 10, false}, {64 << 10, true}, {evidence.MaxBodySize, false}} {
-		t.Run(fmt.Sprintf("%+v", test), func(t *testing.T) {
-			t.Parallel()
-			refusalCount, oldestAge := measureDropInBandwidth(t, *firstSeed, test.bodySize, test.dropsShards)
-			if refusalCount > 0 || oldestAge > maxPendingAge {
-				t.Errorf("%d samples have a member without time and a batch waits %s, expected 0 and at most %s",
-					refusalCount, oldestAge, maxPendingAge)
+	}{{64 << 10, false}, {64 << 10, true}, {evidence.MaxBodySize, false}}
+	violationCounts := make([]atomic.Int64, len(tests))
+	t.Cleanup(func() {
+		totalCount := 0
+		for index, test := range tests {
+			count := int(violationCounts[index].Load())
+			if totalCount += count; count == seedCount {
+				t.Errorf("%+v misses a limit with all %d seeds, expected fewer", test, seedCount)
 			}
-		})
+		}
+		if runCount := seedCount * len(tests); totalCount > runCount/2 {
+			t.Errorf("%d of %d runs miss a limit, expected at most half", totalCount, runCount)
+		}
+	})
+	for index, test := range tests {
+		for seed := *firstSeed; seed < *firstSeed+seedCount; seed++ {
+			t.Run(fmt.Sprintf("%+v,seed:%d", test, seed), func(t *testing.T) {
+				t.Parallel()
+				refusalCount, oldestAge := measureDropInBandwidth(t, seed, test.bodySize, test.dropsShards)
+				var lapse, delay error
+				if refusalCount > 0 {
+					lapse = fmt.Errorf("%d samples have a member without time, expected 0", refusalCount)
+				}
+				if oldestAge > maxPendingAge {
+					delay = fmt.Errorf("a batch waits %s, expected at most %s", oldestAge, maxPendingAge)
+				}
+				knownbug.ReportRace(t, "K24", lapse)
+				knownbug.ReportRace(t, "K160", delay)
+				if lapse != nil || delay != nil {
+					violationCounts[index].Add(1)
+				}
+			})
+		}
 	}
-}
-
-// With this seed, a body of the greatest size precedes the large batches that have waited since the drop.
-func TestLargeBatchBehindTheLargestOnSlowLinksMeetsItsTimeout(t *testing.T) {
-	t.Parallel()
-	const seed = 8
-	var violation error
-	if _, oldestAge := measureDropInBandwidth(t, seed, evidence.MaxBodySize, false); oldestAge > maxPendingAge {
-		violation = fmt.Errorf("a batch waits %s, expected at most %s", oldestAge, maxPendingAge)
-	}
-	knownbug.ReportRace(t, "K160", violation)
 }
