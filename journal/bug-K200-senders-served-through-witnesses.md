@@ -48,3 +48,8 @@ Each made a witness complain in `TestFaultySenderHasNoHonestRelayBlamed`, and is
 | `flood-relays`, before and after | 11 to 13 changes of relay, also of honest ones, and a p99 of 320 to 1,700. Not analyzed. |
 
 **Test.** `TestRelayThatServesSendersOnlyThroughSomeWitnessesStarvesNone` in `internal/testkit/sim` requires 400, and is expected to fail 1.5 times the usual p99.
+
+## A censor after a run of changes
+
+Four changes for which a witness has no cause of its own use up its budget, and it then complains once in 10 s. The `f` victims of a censor are too few to end its term.
+The earlier test's changes were never charged to that budget, so it passed. With changes that are charged, the test fails at 3fc6f7eb too. No fix has been tried.

@@ -3,12 +3,14 @@
 package sim
 
 import (
+	"fmt"
 	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/hillcrest-clearing/quorate/internal/dissemination"
+	"github.com/hillcrest-clearing/quorate/internal/testkit/knownbug"
 	"github.com/hillcrest-clearing/quorate/internal/testkit/testroster"
 	"github.com/hillcrest-clearing/quorate/internal/wire"
 )
@@ -86,12 +88,39 @@ func TestCensorOfManySendersIsReplacedAfterABurstOfChanges(t *testing.T) {
 		clear(c.failed)
 		c.runFor(100 * time.Millisecond)
 	}
+	if err := c.checkCensorIsReplaced(); err != nil {
+		t.Fatal(err)
+	}
+}
+
+// Only a change for which a member has no cause of its own uses up its budget as a witness.
+func TestCensorOfManySendersIsReplacedAfterChangesWithoutACause(t *testing.T) {
+	const burstChangeCount = 5
+	c := startChangeTrial(t)
+	c.observeTraffic = c.recordMessage
+	c.failed[c.hosts[0].process.engine.GetRelays().Current] = true
+	c.runFor(200 * time.Millisecond)
+	clear(c.failed)
+	initialCount := c.hosts[0].process.engine.GetCounters().TermChanges
+	for range burstChangeCount {
+		c.changeRelay()
+		c.runFor(100 * time.Millisecond)
+	}
+	if changeCount := c.hosts[0].process.engine.GetCounters().TermChanges - initialCount; changeCount < burstChangeCount {
+		t.Fatalf("the burst has %d changes, expected at least %d", changeCount, burstChangeCount)
+	}
+	knownbug.ExpectFailure(t, "K200", c.checkCensorIsReplaced())
+}
+
+// checkCensorIsReplaced makes the relay ignore the entries of f senders.
+func (c *changeTrial) checkCensorIsReplaced() error {
 	censor := c.hosts[0].process.engine.GetRelays().Current
 	c.dropsMessage = func(from *host, to int, message wire.Message) bool {
 		submit, isSubmit := message.(*wire.Submit)
 		return isSubmit && to == censor && submit.GetSender(from.member) < c.roster.GetFaultBound()
 	}
 	if !c.runUntil(time.Second, func() bool { return c.hosts[0].process.engine.GetRelays().Current != censor }) {
-		t.Fatalf("the relay is still the censor %d after 1s, expected another member", censor)
+		return fmt.Errorf("the relay is still the censor %d after 1s, expected another member", censor)
 	}
+	return nil
 }
