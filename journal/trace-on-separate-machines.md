@@ -25,3 +25,7 @@ A patched build of `c66f5e21` logged each block and vote, for 12 s at 3,000 bull
 
 The slowest hosts decide. On the two slowest, a runnable thread waited 11 and 14 ms for a processor at the median, against 0.5 on a typical one, and a sync took 10 ms against 0.8.
 The same eight hosts were the last to sync for four in five blocks. Each hand-off between threads costs them such a wait, whatever the protocol's phases.
+
+## Against the third release
+
+Question: with the later changes against Byzantine senders, how do the two releases compare on such machines, at the slowest node and at the sender? [Performance](../docs/performance.md#separate-machines) has the answer.
