@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/hillcrest-clearing/quorate/evidence"
+	"github.com/hillcrest-clearing/quorate/internal/testkit/knownbug"
 )
 
 var movingFaultSeedCount = flag.Uint64("moving-faults", 24, "number of seeds for each test of random clock faults")
@@ -158,21 +159,44 @@ func TestTimeIsCorrectAndLiveWithinFaultBound(t *testing.T) {
 	runMovingFaultSeeds(t, (*simulation).runMovingFaults)
 }
 
+func (s *simulation) moveSourcesTogether() {
+	period, movesInSteps := 6*time.Second+s.drawDuration(2*time.Minute), s.random.IntN(2) == 0
+	for _, host := range s.hosts {
+		host.sourceBias, host.getSourceOffset = 0, func() time.Duration {
+			fraction := math.Sin(2 * math.Pi * float64(s.elapsed) / float64(period))
+			if movesInSteps {
+				fraction = math.Copysign(1, fraction)
+			}
+			return time.Duration(fraction * float64(host.claimedError))
+		}
+	}
+}
+
 // Correct sources with one upstream move together within their claimed errors, gradually or in steps. That is no common fault.
 func TestSourcesThatMoveTogetherKeepTimeLiveWithinFaultBound(t *testing.T) {
 	runMovingFaultSeeds(t, func(s *simulation) {
-		period, movesInSteps := 6*time.Second+s.drawDuration(2*time.Minute), s.random.IntN(2) == 0
-		for _, host := range s.hosts {
-			host.sourceBias, host.getSourceOffset = 0, func() time.Duration {
-				fraction := math.Sin(2 * math.Pi * float64(s.elapsed) / float64(period))
-				if movesInSteps {
-					fraction = math.Copysign(1, fraction)
-				}
-				return time.Duration(fraction * float64(host.claimedError))
-			}
-		}
+		s.moveSourcesTogether()
 		s.runMovingFaults()
 	})
+}
+
+// Two members have just been repaired while their correct sources move, and a third claims a drift too.
+func TestRepairedMembersWithMovingSourcesAndALiarKeepTime(t *testing.T) {
+	const seed = 41
+	s := startRandomGroup(t, seed)
+	s.moveSourcesTogether()
+	var violation error
+	for range 3 {
+		repair := s.startRandomClockFaults()
+		s.runForDuration((3*time.Second + s.drawDuration(40*time.Second)).Truncate(50 * time.Millisecond))
+		if longest := time.Duration(s.refusalCount/len(s.getHonestHosts())) * observationPeriod; longest > repairDelay {
+			violation = fmt.Errorf("the members without a fault refused for %s, expected at most %s", longest, repairDelay)
+		}
+		repair()
+		s.runForDuration(repairDelay)
+		setFaulty(s.hosts, false)
+	}
+	knownbug.ReportRace(t, "K290", violation)
 }
 
 // interruptHost pauses, cuts off or stops the process of h for up to duration.
