@@ -15,6 +15,8 @@ It answers their pongs, so three messages measure both directions, and as many p
 | No faults | 7.1 / 7.6 ms | 20 |
 | `f` precise lies | 7.5 / 9.0 ms | 20 |
 | `f` send no pings or pongs, without the further ping | 9.3 / 210 ms | 15 |
+| 1,000 members, no faults | 7.4 / 7.7 ms | 106 |
+| 1,000 members, `f` send no pings or pongs | 7.6 / 8.1 ms | 129 |
 
 | Option | Why not |
 | --- | --- |
@@ -22,7 +24,8 @@ It answers their pongs, so three messages measure both directions, and as many p
 | A random sample of peers, as in the freeze check | About a quarter of the messages at 1,000 members. But every stamp would rest on a probability, and on faults that do not move to the sample. |
 | Narrower rounds through a tree | Six hops, by calculation 20 ms or more, and any faulty forwarder restores the width. |
 | Symmetric pings, as in small groups | The upper bound is as old as the period, which needs 167 messages a second at 1,000 members. |
-| Pings on any host | With 1,000 real nodes on 32 cores, a third of them pinged, too few to narrow. They now stop once a node needs 70 ms for `n` signatures, or a round takes 1.7 s. |
+| Pings on any host | With 1,000 real nodes on 32 cores, a third of them pinged, too few to narrow. They now stop once a node needs 70 ms for `n` signatures. |
+| Also no pings after a round of 1.7 s | On 100 machines, 1,000 members had a width of 9 to 14 ms under load, but 393 ms for 6 s after a tenth had restarted. One slow round stops the pings of all under this rule, so it was removed. That cause is inferred, not traced. |
 
 ## Omitted members
 
@@ -56,7 +59,7 @@ Wrong guesses, each found by more seeds or by a real run:
 - **Two leaders persisted** among 1,000 real nodes for most of a minute. Rounds took 4 to 6 s, so each leader's own always looked newer. Rounds now count as concurrent if one began before the other was adopted.
 - **Those two leaders also prevented lapses.** With one, two rounds in a row of 5.0 and 5.6 s cost 560 nodes their time. So rounds must overlap, unless verification is what makes them slow.
 - **The leader is the wrong member to overlap them,** since it is the bottleneck. In the group simulator, 101 members need 2 s for a message to all peers, and start. They had time for 43 to 70% of a minute before all this (6 seeds),
-  50 to 59% without overlap, and 15 to 40% if the leader opened its next round early. With the designated member's round beside it, they have 68 to 79%, and open about 22 rounds in place of about 40.
+  50 to 59% without overlap, and 15 to 40% if the leader opened its next round early. With the designated member's round beside it, they had 68 to 79%, or 56 to 72% since slow rounds no longer stop the pings, and open about 22 rounds in place of about 40.
   Not waiting a third of `max_round_age` after the last request gave 76 to 85%, for 30 rounds. Each takes 1,000 real nodes on 32 cores most of a second, so that was not taken.
 - **Priority made cold starts worse.** Four rounds opened before any host knew their cost, and nodes then followed different leaders. On hosts that need 3 s, up to 45% of the next 40 s were refused, against 10% before.
   The designated member now opens the first round: 7 of 8 seeds refuse nothing, and the other 0.2%.

@@ -62,8 +62,8 @@ func (n *Node) needsNarrowing(now time.Duration) bool {
 	// The oldest pongs give four times their drift allowance as width. Pings are worth their packets if the rounds are four times as wide.
 	rounds, hasRounds := n.trusted.rounds.computeIntersection(now, now, n.config.Drift)
 	isWide := hasRounds && rounds.Project(now, n.config.Drift).GetWidth() > 16*n.config.Drift.computeError(n.timing.pongLifetime)
-	isAffordable := n.getOwnProcessorTime() < n.timing.tickInterval/2 && n.getRoundWorkTime() < n.timing.roundInterval/2
-	return n.isSmallGroup() || isWide && isAffordable
+	// The duration of rounds does not count: an opener that waits for silent members would stop the pings of the whole group.
+	return n.isSmallGroup() || isWide && n.getOwnProcessorTime() < n.timing.tickInterval/2
 }
 
 // PingPeer sends peer its next ping early, so that it can share the periodic packet. A large group has none.
