@@ -3,6 +3,7 @@
 package sim
 
 import (
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -97,28 +98,20 @@ func measureDropInBandwidth(t *testing.T, seed uint64, bodySize int, dropsShards
 	return refusalCount, oldestAge
 }
 
-// K24 and K160 occur in a minority of the runs, which changes with every change of the protocol.
-// So each case must meet both limits with some seed, and at least half of all runs must.
+// K24 and K160 occur in a minority of the runs. Each case must meet both limits with the first seed, and at least half of all runs must.
 func TestGroupKeepsTimeAndDeliversAfterADropInBandwidth(t *testing.T) {
 	const seedCount = 4
 	tests := []struct {
 		bodySize    int
 		dropsShards bool
 	}{{64 << 10, false}, {64 << 10, true}, {evidence.MaxBodySize, false}}
-	violationCounts := make([]atomic.Int64, len(tests))
+	var violationCount atomic.Int64
 	t.Cleanup(func() {
-		totalCount := 0
-		for index, test := range tests {
-			count := int(violationCounts[index].Load())
-			if totalCount += count; count == seedCount {
-				t.Errorf("%+v misses a limit with all %d seeds, expected fewer", test, seedCount)
-			}
-		}
-		if runCount := seedCount * len(tests); totalCount > runCount/2 {
+		if totalCount, runCount := int(violationCount.Load()), seedCount*len(tests); totalCount > runCount/2 {
 			t.Errorf("%d of %d runs miss a limit, expected at most half", totalCount, runCount)
 		}
 	})
-	for index, test := range tests {
+	for _, test := range tests {
 		for seed := *firstSeed; seed < *firstSeed+seedCount; seed++ {
 			t.Run(fmt.Sprintf("%+v,seed:%d", test, seed), func(t *testing.T) {
 				t.Parallel()
@@ -132,8 +125,10 @@ func TestGroupKeepsTimeAndDeliversAfterADropInBandwidth(t *testing.T) {
 				}
 				knownbug.ReportRace(t, "K24", lapse)
 				knownbug.ReportRace(t, "K160", delay)
-				if lapse != nil || delay != nil {
-					violationCounts[index].Add(1)
+				if violation := errors.Join(lapse, delay); violation != nil {
+					if violationCount.Add(1); seed == *firstSeed {
+						t.Error(violation)
+					}
 				}
 			})
 		}
