@@ -7,8 +7,16 @@ A relay charges every entry up to the last rejected one to its sender's budget o
 
 **Correction.** A certificate of this relay for a fresh link of the sender ends the charge for the earlier rejection. The two simulated bursts, which had not ended after 3.2 s, take 1.3 and 1.5 s.
 
+Real nodes ran in turn, with three bursts 3 s apart. The host withheld more processor time from the runs before the correction, which overstates the gain. A first pair lost 541 and 287 s, and had 429s in all runs.
+
+| Version | Withheld, s | Slowest bulletin with a memory file system, ms | Changes of relay | With a disk, ms | Changes of relay |
+| --- | --- | --- | --- | --- | --- |
+| Before | 100, 100 | 10,713 and 10,845 got 429 | 6, 5 | 1,295, 1,089 | 0, 1 |
+| After | 49, 1 | 1,326, 1,265 | 10, 11 | 1,303, 1,071 | 2, 2 |
+
 A faulty sender must still pay for the first entry of each rejected run, and have it accepted. It can then get the others rejected again without a charge, but only within `sender_bytes_per_second`, at which it could fill blocks anyway.
 
 **What remains.** The relay discards the entries that exceed the budget, so the sender resumes only with its next repetition, after 0.5 to 1 s. Keeping them queued, and charging them when they enter a block, would remove that wait. It was not built.
+Bursts also still replace honest relays, about three times each with a memory file system. That was not traced.
 
 **Test.** `TestCertificateOfTheFirstRejectedBatchExemptsItsDescendantsFromTheRepeatBudget`.
