@@ -11,7 +11,33 @@ The test has the 20 busiest senders as victims, with a usual p99 of 25.
 | --- | --- |
 | The oldest entries with each submission | 1,400 after 1.5 s and 2,900 after 3 s. A full window has no submission, so each retry moved 32 KiB. Real nodes refused 12% of the load. |
 | Also the oldest entries with each block, while one is overdue | 350, then 640. The locked ones took the 32 KiB. |
-| **Also the oldest unlocked entries, and the next ones at once after a lock** | 190 to 330 |
+| Also the oldest unlocked entries, and the next ones at once after a lock | 190 to 330 |
+| **One witness for each submission, which gets only unlocked entries. The first report asks two.** | 107 in the first second, and then 61 to 82 |
+
+The witnesses' rates were the limit, and not the search for a good one. Each forwards 100 submissions or 0.5 MB a second, so the 11 carry 1,100 or 5.6 MB, and the victims' repetitions exceeded that.
+These are the p99 of the second to fourth second, for one seed:
+
+| Option | p99 |
+| --- | --- |
+| Two random witnesses | 151 to 360 |
+| Keep two, four or six witnesses until one fails. This was the expected fix. | 80 to 485. It concentrates the load, and the time with witnesses lapses once nothing is late. |
+| The same with eight times the rates | 52 to 178 |
+| Two random witnesses with eight times the rates | 52 to 61. Rejected: the liars could then have honest witnesses send the relay 50,000 submissions a second. |
+| Two random witnesses, whose rates are repaid every 3 and not 50 | 148 to 261 |
+| One random witness, with that repayment | 75 to 79 |
+| The same, and one or three witnesses for a late entry in place of two | 75 to 105, and 116 to 406 |
+
+The first second had 215 in all of these, because a sender that was itself a witness asked nobody at its first report. Now each first report asks two peers, and the second asks all.
+That also replaces the rule against a storm in large groups.
+
+**No rule for complaints can remove such a relay.** In one run a faulty relay ignores the direct submissions of 20 honest members. In another, 20 liars send an honest relay nothing, and act like those victims.
+The other 21 see the same in both. An acknowledgment in the victims' votes does not help, since the relay has a quorum without them. So the victims need a path around the relay, which costs at least a hop and a detection.
+
+Terms that rotate by rule give the liars a third of the time, where they now need a change to get a draw. A minimal term length that doubles with each claim gives them the same third.
+If an accusation spends its accuser, ten liars can spend ten honest members, and the other ten then censor those. None was built.
+
+**Still open.** A sender times no flight of 32 KiB or more, so it reports only at its second repetition, after about 1 s. That probably explains the runs below with a first second of over 1,000.
+A witness also allows such an entry 0.5 s more.
 
 Not built: choosing witnesses among the members that do not complain, of which the liars are then the majority; and a lower threshold, which lets the liars end honest terms.
 
@@ -25,7 +51,10 @@ With two honest voters 30 slower than the others, the sender got nothing deliver
 | Wait until the block expires | An honest rejection needs a prompt retry, and looks the same. |
 | Double the wait with each failure | Not built. It also slows the retries after honest rejections. |
 | Wait as long as each missing voter usually takes | Not built. The liars can always vote late. |
+| **Wait one relay timeout, as for silent liars** | With a pause of one honest host of up to 20 in every 200, the p99 fell from 62 to 41, against 33 with silent liars, and 40 complaints to none. With up to 60 it rose from 82 to 99, against 88. |
 | **Learn from a vote that would have completed the failed item** | Twice the slow voters' delay for each bulletin: 80, 220 and 820 for 30, 100 and 400. The first takes 100, 480 and 1,960. |
+
+The first version of that wait let a timeout above the block lifetime keep a tally without a quorum open, whose certificate was then invalid.
 
 Each relay must learn that again. The witnesses see only a late sender beside fast cycles, so they blame honest relays, within their budget of changes.
 
@@ -37,9 +66,28 @@ Each made a witness complain in `TestFaultySenderHasNoHonestRelayBlamed`, and is
 - One that arrived late excluded the relay for longer than the relay kept the last one that the voter had reported.
 - A sender used up its budget of repetitions with obsolete entries, so the relay dropped the forwarded ones.
 
+## Hidden stamps
+
+A faulty relay can leave five hidden certificates for each sender, and show them one by one in the next term. `alternate-stamps` does that, and had the most refusals of [all behaviors](behaviors-at-61-members.md).
+
+- **Fixed.** A voter rejects a sender for one timeout after the replacement of a lock. The relay retried in each cycle meanwhile, used up the sender's burst of six within 20, and went on without the links that voters lacked. Retries now wait from the third on.
+- **Fixed.** The liars' own blocks had each node vote 500 times a second, and the honest nodes answer with up to 190 MB/s of locks. Such blocks are now admitted at the rate that honest members keep to.
+- **Open.** Each stamp of a batch travels with its payload, from the voters to the relay and back, at 122 KiB/s for each sender. The busiest sends three times that. Links that name a known payload would remove this.
+- **Not kept.** A burst of 12 sets of links. It doubles what a faulty sender can attach.
+
 ## Real nodes
 
-61 nodes at 3,000/s, in single runs of 6 to 8 s on a shared virtual machine with 32 cores, where a run without faults had a p99 of 128.
+61 nodes at 3,000/s, on virtual machines with 32 cores of an AMD EPYC, three runs of 4 to 6 s in turn. Each pair includes all changes up to it, so the parts of a gain are not separated.
+
+| Behavior | Before | After | Changes in between |
+| --- | --- | --- | --- |
+| `serve-witnesses`, p99 | 425, 567, 214 | 133, 912, 113 | Witnesses, the wait for votes, the rate of blocks |
+| `reject-victims`, p99 and changes of relay | 231, 140, 228; 6, 5, 6 | 279, 132, 93; 6, 5, 2 | The same |
+| `alternate-stamps`, refusals of 11,988 | 1,759, 2,005, 413 | 644, 0, 0 | The rate of blocks, the pace of retries |
+| `mixed`, p99 | 851, 107, 68 | 52, 81, 65 | The same |
+| `starve-victims`, refusals of 17,897, on a starved host where the first pair did not finish | 136, 267 | 3, 0 | All, and others |
+
+Earlier figures are from single runs of 6 to 8 s on a shared virtual machine with 32 cores, where a run without faults had a p99 of 128.
 
 | Behavior | Result |
 | --- | --- |
@@ -47,7 +95,8 @@ Each made a witness complain in `TestFaultySenderHasNoHonestRelayBlamed`, and is
 | The same, after them | 4% and 11% refused. The first two seconds have a p99 of 3 to 5 s, which the simulation does not show. The cause is not known. |
 | `flood-relays`, before and after | 11 to 13 changes of relay, also of honest ones, and a p99 of 320 to 1,700. Not analyzed. |
 
-**Test.** `TestRelayThatServesSendersOnlyThroughSomeWitnessesStarvesNone` in `internal/testkit/sim` requires 400, and is expected to fail 1.5 times the usual p99.
+**Tests,** in `internal/testkit/sim`. `TestRelayThatServesSendersOnlyThroughSomeWitnessesStarvesNone` requires 150, and is expected to fail 1.5 times the usual p99.
+`TestHiddenStampsDelayASenderOnlyBriefly` requires 500 of a small bulletin, and is expected to fail that for a large one.
 
 ## A censor after a run of changes
 

@@ -118,7 +118,7 @@ blocks make the protocol cheap. A *cycle* is the time from a block to its certif
 4. **Draw.** A member's *ticket* is its output of a verifiable random function (ECVRF, RFC 9381) for that term. About 12 are low enough to be sent to all, with the member's first complaint or on the certificate.
    The lowest ticket wins, except the previous relay's. Nobody can predict or improve a ticket, so the liars win about a third of the draws. A term without one is passed.
    The term waits briefly for the remaining tickets and for the certificate in flight. Senders then submit their outstanding entries again, and name their last lock, which the relay requests if it lacks it.
-5. **Witness.** A sender whose batch has waited over three cycles complains, and submits it to all peers. They [judge the relay at first hand](../docs/architecture.md#witnesses), since nobody can tell a claim of omission from a lie.
+5. **Witness.** A sender whose batch has waited over three cycles complains, and submits it to two peers, and after another such wait to all. They [judge the relay at first hand](../docs/architecture.md#witnesses), since nobody can tell a claim of omission from a lie.
    A voter that the relay omits [follows its peers](../docs/architecture.md#totality), one hop behind.
 6. **Fallback.** A sender that still stays omitted relays for itself, for five block lifetimes at a time, so liveness depends on no other single node. All such senders together send at most half as many blocks as the relay.
 7. **Backoff.** The allowance doubles from the third term in a row without a certificate, and at most twice for failed terms beyond five and one in 10 s. It returns as cycles get fast.
@@ -129,7 +129,7 @@ The first term's number derives from the trusted hour, so no member can choose a
 #### Witnesses
 
 A *witness* forwards the entries that its own voting rules would echo, and times their delivery. If that takes four cycles and the limit, or 0.5 s more from 32 KiB on, it complains for 10 s.
-For a time that quadruples with each late batch, two random witnesses also get each of the sender's submissions. Two others get an overdue entry with each block, which extends that time. So a relay serves a sender through enough witnesses, or collects complaints until it is replaced.
+For a time that quadruples with each late batch, one random witness also gets each of the sender's submissions. Two others get an overdue entry with each block, which extends that time. So a relay serves a sender through enough witnesses, or collects complaints until it is replaced.
 
 A faulty sender must not be able to have an honest relay blamed:
 
@@ -147,7 +147,8 @@ A faulty sender must not be able to have an honest relay blamed:
 - **Order.** Confirmations and opening entries go in first, then small batches, then large ones. A batch waits until its sender's link in an earlier block has its certificate.
   Senders take turns. Each class may exceed the block's limit by one item, and later blocks omit it until that is repaid.
 - **Partial votes.** If some items lack a quorum, the relay certifies the others after a short wait, and retries those with the links that voters may lack.
-  Faulty members can reject first. So once a later vote would have completed an item, that sender's items wait twice as long as it took, for 6 s.
+  Faulty members can reject first. So an item that the missing votes could complete waits one relay timeout. Once a later vote would have completed it, that sender's items wait twice as long as that took, for 6 s.
+  From the third in a row on, a retry waits as long as a voter pauses after the replacement of a lock.
   It asks a sender for links that it lacks itself. A confirmation that exceeds its sender's budget of retries is repeated within a second.
 - **Lost certificates.** A relay sends a certificate again if the block that carried it expires. A new relay repeats the confirmations
   of its predecessor's last two blocks, whose certificates may have reached only some members.
