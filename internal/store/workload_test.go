@@ -49,9 +49,10 @@ func requireNoError(tb testing.TB, err error) {
 	}
 }
 
+// waitUntil detects a hang, and asserts no speed. One evaluation of condition can take a second of processor time.
 func waitUntil(t *testing.T, description string, condition func() bool) {
 	t.Helper()
-	for deadline := time.Now().Add(20 * time.Second); !condition(); time.Sleep(time.Millisecond) {
+	for deadline := time.Now().Add(2 * time.Minute); !condition(); time.Sleep(time.Millisecond) {
 		if time.Now().After(deadline) {
 			t.Fatalf("timeout waiting until %s", description)
 		}
