@@ -48,7 +48,8 @@ type peerFetch interface {
 	buildReply(ctx context.Context) ([]byte, error)
 	// computeMinCharge returns the least size at which a reply that took buildTime is charged.
 	computeMinCharge(buildTime time.Duration) int
-	// getProgress is above 0, and rises as the peer makes use of the replies.
+	// getProgress is above 0, and changes as the peer makes use of the replies. It can fall: a fetch
+	// that skips a sender has a lower sum of heights, and each kind of request has its own scale.
 	getProgress() uint64
 }
 
@@ -179,7 +180,7 @@ func (s *supplier) sendReply(ctx context.Context, peer int, fetch peerFetch) {
 	}
 	size := max(len(message), fetch.computeMinCharge(readWorkTime()-startedAt))
 	progress := fetch.getProgress()
-	s.chargeReply(peer, size, progress > s.progresses[peer])
+	s.chargeReply(peer, size, progress != s.progresses[peer])
 	s.progresses[peer] = progress
 }
 

@@ -1,10 +1,13 @@
 package node
 
 import (
+	"context"
 	"testing"
 	"time"
 
+	"github.com/hillcrest-clearing/quorate/internal/store"
 	"github.com/hillcrest-clearing/quorate/internal/testkit/testroster"
+	"github.com/hillcrest-clearing/quorate/internal/timeslice"
 	"github.com/hillcrest-clearing/quorate/internal/wire"
 )
 
@@ -27,6 +30,30 @@ func TestRepeatedFetchGetsOnlyAnEqualShare(t *testing.T) {
 	supplier.chargeReply(1, wire.MaxSupplyBytes, false)
 	if delay := supplier.budgets[1].GetDelay(now, supplyBurst); delay <= 0 {
 		t.Errorf("a peer that has not advanced waits %s, expected a positive delay", delay)
+	}
+}
+
+// fullReplyFetch has the progress of a storeFetch, and is charged for a full reply that is never sent.
+type fullReplyFetch struct{ peerFetch }
+
+func (fullReplyFetch) buildReply(context.Context) ([]byte, error) { return nil, store.ErrNotStored }
+func (fullReplyFetch) computeMinCharge(time.Duration) int         { return wire.MaxSupplyBytes }
+
+// The peer expects no delay within supplyBurst. Each delay costs it a timeout, and then it cannot catch up under load.
+func TestCatchUpKeepsItsShareAfterOtherRequestsAndWithSkippedSenders(t *testing.T) {
+	buildFetch := func(heights ...uint64) peerFetch { return fullReplyFetch{storeFetch{Fetch: &wire.Fetch{Heights: heights}}} }
+	ctx := timeslice.WithTask(t.Context(), &timeslice.Task{})
+	for name, previous := range map[string]peerFetch{
+		"a fetch that skips no sender": buildFetch(500, 3),
+		"a comparison of branches":     fullReplyFetch{proofRequest{receivedAt: time.Hour}},
+	} {
+		node := newStoppedNode(testroster.NewGroup(301))
+		supplier := newSupplier(node)
+		supplier.sendReply(ctx, 1, previous)
+		supplier.sendReply(ctx, 1, buildFetch(wire.SkipSender, 4))
+		if delay := supplier.budgets[1].GetDelay(node.counter.Read(), supplyBurst); delay > 0 {
+			t.Errorf("after %s and one further reply, the peer waits %s, expected no delay", name, delay)
+		}
 	}
 }
 

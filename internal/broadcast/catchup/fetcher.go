@@ -291,7 +291,7 @@ func (f *Fetcher) HandleSupply(peer int, supply *wire.Supply) bool {
 	source.hasFailed = !hasRequestedLink && !hasAdvanced && (!source.isRefetch || len(links) == 0)
 	source.hasSupplied = source.hasSupplied || !source.hasFailed
 	source.rate = float64(size) / max(now-source.fetchedAt, time.Millisecond).Seconds()
-	f.chargeShare(peer, size)
+	f.chargeShare(peer, estimateReplySize(links))
 	// A peer can pad a late reply with all that has been delivered since the Fetch.
 	newSize, _ := f.measureReply(links, previousHeights)
 	f.timer.recordReply(newSize, source.rate)
@@ -312,6 +312,7 @@ func (f *Fetcher) HandleSupply(peer int, supply *wire.Supply) bool {
 	return hasAdvanced
 }
 
+// chargeShare takes the size of the whole reply, as the peer does. A Fetch beyond the peer's budget would cost a timeout.
 func (f *Fetcher) chargeShare(peer int, size int64) {
 	cost := ratelimit.ComputeCost(size*int64(min(len(f.sources), MaxShareCount)), SupplyBytesPerSecond)
 	f.sources[peer].share.Charge(f.member.Now.Counter, cost)
@@ -355,8 +356,11 @@ func estimateReplySize(links []evidence.Delivery) (size int64) {
 	const entriesSize = 400
 	isCounted := map[*evidence.Certificate]bool{nil: true}
 	for _, link := range links {
-		if size += entriesSize + chain.GetPayloadSize(link.Subject); !isCounted[link.Certificate] {
-			size, isCounted[link.Certificate] = size+int64(link.Certificate.EstimateSize()), true
+		size += entriesSize + chain.GetPayloadSize(link.Subject)
+		for _, certificate := range [...]*evidence.Certificate{link.Echo, link.Certificate} {
+			if !isCounted[certificate] {
+				size, isCounted[certificate] = size+int64(certificate.EstimateSize()), true
+			}
 		}
 	}
 	return size
