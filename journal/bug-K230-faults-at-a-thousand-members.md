@@ -2,7 +2,7 @@
 
 **Found by** the project's own runs on 100 machines. **Open.** [The runs](thousand-on-separate-machines.md#second-cluster) have the traces and the changes so far.
 
-Four loops were found. Each grows with the group, and none shows at 61 members.
+Five loops were found. Each grows with the group, and none shows at 61 members.
 
 | Loop | Evidence | Change |
 | --- | --- | --- |
@@ -10,6 +10,10 @@ Four loops were found. Each grows with the group, and none shows at 61 members.
 | After a stall every member polled all peers, and then surveyed them. | Up to 2.9 million messages in 5 s | No poll can confirm a member with an overdue lock, or one that fetches in bulk, so those wait for the collectors. A voter's survey takes the poll's certificates. |
 | [Repairs by leaves were ignored](#why-a-new-relay-got-no-quorum), so an honest relay was replaced before its tree had learned the faulty forwarders. | Quorums after 1 to 5 s, even for empty blocks | Leaves keep the relay's blocks. |
 | [Each reply of a catch-up was compared with `f+1` peers](#the-comparison-of-each-reply). | 6 MB of queries in 5 s from a member that fetched 1 to 7 replies | One comparison while the quorum lasts |
+| [A supplier took a catch-up for a repeated request](#the-suppliers-budget). | Idle machines, whose members stayed behind for a minute after the load | Any change of the request counts as progress. |
+
+**What remains.** With 333 liars the group [still stops](thousand-on-separate-machines.md#fourth-cluster). The backlog of a change makes the next relay's first blocks large, its tree has not learned the faulty
+forwarders, and it is replaced before it has. Not tried: small first blocks in a term, and trees that start from what the member has seen as a voter.
 
 ## Why a new relay got no quorum
 
@@ -36,6 +40,14 @@ A peer vouches for a time, and not for links. So the node now keeps those times 
 What remains of a fetch is cheap. With a real store, 40 s of the load of 1,000 members are 140 replies and 138 MB. Reading, decoding, verifying with IFMA, merging and committing them took 2.6 s on one machine, with the files in memory.
 Parallel fetches were therefore not built: ten returning members on six cores would be short of processors first.
 
+## The supplier's budget
+
+A supplier gives 1/64 of its 64 MiB/s to a member that makes progress, and otherwise 1/`n`. Progress was a rise of the sum of the fetch's heights. That sum falls when a fetch skips a sender, and a query for branches,
+which a restarted member sends to all, left a counter in its place. One reply then cost 16 s of the budget at 1,000 members, against 1.9 s at 121. The fetcher expected 1 s, asked that peer again, and lost a timeout of 470 ms or more.
+That allows about two replies a second, and the load needs five. The fetcher's estimate also omitted echo certificates and duplicates.
+
+This was found by reading, and a unit test reproduces the charge. **Wrong guesses:** the queue's limit, which the model does not reach after 130 s of history, and the receiver's budget, which held links already pass.
+
 ## Why the returning members did not catch up
 
 These two causes were found earlier.
@@ -57,4 +69,4 @@ One that sent 1,000 requests in 5 s completed 5 fetches, against 25 at members t
 
 **Still open.** A stall of the queue takes the replies of `f+1` peers. After a long outage, the next links of quiet senders can be in so many blocks that they reach the new limit too.
 
-**The marked test** assumes the 5 fetches a second that were traced with the comparisons.
+**The marked test** assumes the 5 fetches a second that were traced with the comparisons. It covers the catch-up only.

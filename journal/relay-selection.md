@@ -115,6 +115,7 @@ blocks make the protocol cheap. A *cycle* is the time from a block to its certif
    It renews the complaint in each slot until four timeouts after its last cause, so separate delays do not add up.
    `3f/2+1` complaints of one slot are the term's certificate, so the liars can neither force nor prevent a change without a quarter of the others.
    A collector sends it through its [tree](../docs/dissemination.md). Each member then tells log₂ `n` peers its term, and one that is behind asks for the certificate, so the liars cannot split the group either.
+   A member that gets a second certificate from before its start asks for a first term above it, which ends a replay.
 4. **Draw.** A member's *ticket* is its output of a verifiable random function (ECVRF, RFC 9381) for that term. About 12 are low enough to be sent to all, with the member's first complaint or on the certificate.
    The lowest ticket wins, except the previous relay's. Nobody can predict or improve a ticket, so the liars win about a third of the draws. A term without one is passed.
    The term waits briefly for the remaining tickets and for the certificate in flight. Senders then submit their outstanding entries again, and name their last lock, which the relay requests if it lacks it.

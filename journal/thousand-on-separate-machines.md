@@ -76,6 +76,16 @@ The intervals are half again as wide. Untested guess: with a round trip of 4 ms 
 A bulletin cost 34 messages, 1.0 MB and 53 ms of processor time. No record or time was wrong. But three members on one machine fell behind in the first 20 s, and had not caught up a minute after the load,
 so the latency to the slowest member is infinite. Their logs were not kept. The highest node had 342 MiB.
 
-## Third cluster
+## Fourth cluster
 
 Question: do a linear change of relay and the corrected catch-up let 1,000 members deliver beside 333 liars, and after a power loss? The floods and the backlog depend on real links and disks.
+
+Single runs of 1,000 members on 100 machines, at 3,000 bulletins/s. All three **failed**.
+
+| Commit | Run | Result |
+| --- | --- | --- |
+| `09d25bd2` | `byzantine-mixed` | 3 of 59,864 accepted. Its trace showed that leaves ignored repairs. |
+| `c2ae3eb7` | `byzantine-mixed`, 30 s | 584 of 89,554 accepted, with 7 changes of relay. Blocks of 0.7 to 1.8 MB reached the median voter after 0.4 to 1.1 s, and their quorums took 1.5 to 2.7 s. The last relays needed 15 to 20 s for short cycles. |
+| `c2ae3eb7` | 60 s, in which a tenth lose power for 13 s | 99.4% accepted, no change of relay, and cycles of about 110 ms. Publishes took 534 / 4,490 ms at p50 / p99. Only 3 of the 100 were voting 100 s after their restart, and members on three other machines stayed behind too. |
+
+The simulator had predicted first quorums of 0.5 to 0.6 s beside 333 faulty forwarders, which there send no floods. [The causes](bug-K230-faults-at-a-thousand-members.md) are in the bug's file.
