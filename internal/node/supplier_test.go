@@ -41,7 +41,9 @@ func (fullReplyFetch) computeMinCharge(time.Duration) int         { return wire.
 
 // The peer expects no delay within supplyBurst. Each delay costs it a timeout, and then it cannot catch up under load.
 func TestCatchUpKeepsItsShareAfterOtherRequestsAndWithSkippedSenders(t *testing.T) {
-	buildFetch := func(heights ...uint64) peerFetch { return fullReplyFetch{storeFetch{Fetch: &wire.Fetch{Heights: heights}}} }
+	buildFetch := func(heights ...uint64) peerFetch {
+		return fullReplyFetch{storeFetch{Fetch: &wire.Fetch{Heights: heights}}}
+	}
 	ctx := timeslice.WithTask(t.Context(), &timeslice.Task{})
 	for name, previous := range map[string]peerFetch{
 		"a fetch that skips no sender": buildFetch(500, 3),
