@@ -64,12 +64,12 @@ After those changes. The host was so overloaded that `steady` failed too, so the
 | `starve-leaves` | 2,711 | 2 | 1,764 | infinite | 14 |
 | `steady` | 3,006 | 1 | 4,276 | infinite | 93 |
 | `two-stamps` | 7,352 | 3 | infinite | infinite | 16 |
-| `unconfirmed-links` | 5,583 | 10 | 3,528 | infinite | 9 |
+| `unconfirmed-links` | 7,314 | 3 | infinite | infinite | 1218 |
 | `withhold-certificates` | 6,207 | 1 | 5,081 | infinite | 12 |
 | `withhold-confirmations` | 7,376 | 3 | 6,590 | infinite | 19 |
 | `withhold-tickets` | 13,624 | 6 | infinite | infinite | 17 |
 
-Not run: the scenarios with a closing, a restore or a restart.
+Not run: the scenarios with a closing, a restore or a restart. These ran only at 16 members, where each acted and passed: `equivocate`, `false-catch-up`, `false-pongs`, `replay-entries`, `withhold-confirmations`, `withhold-tickets`, `withhold-votes` and the three `hide-` behaviors. `false-rejoin` and `late-release` need events, and were not run with them.
 
 ## Findings
 
