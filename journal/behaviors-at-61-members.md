@@ -69,7 +69,7 @@ After those changes. The host was so overloaded that `steady` failed too, so the
 | `withhold-confirmations` | 7,376 | 3 | 6,590 | infinite | 19 |
 | `withhold-tickets` | 13,624 | 6 | infinite | infinite | 17 |
 
-Not run: the scenarios with a closing, a restore or a restart. These ran only at 16 members, where each acted and passed: `equivocate`, `false-catch-up`, `false-pongs`, `replay-entries`, `withhold-confirmations`, `withhold-tickets`, `withhold-votes` and the three `hide-` behaviors. `false-rejoin` and `late-release` need events, and were not run with them.
+Not run: the scenarios with a closing, a restore or a restart. These ran only at 16 members, where each acted and passed: `equivocate`, `false-catch-up`, `false-pongs`, `replay-entries`, `withhold-votes` and the three `hide-` behaviors. `false-rejoin` and `late-release` need events, and were not run with them.
 
 ## Findings
 
