@@ -89,3 +89,7 @@ Single runs of 1,000 members on 100 machines, at 3,000 bulletins/s. All three **
 | `c2ae3eb7` | 60 s, in which a tenth lose power for 13 s | 99.4% accepted, no change of relay, and cycles of about 110 ms. Publishes took 534 / 4,490 ms at p50 / p99. Only 3 of the 100 were voting 100 s after their restart, and members on three other machines stayed behind too. |
 
 The simulator had predicted first quorums of 0.5 to 0.6 s beside 333 faulty forwarders, which there send no floods. [The causes](bug-K230-faults-at-a-thousand-members.md) are in the bug's file.
+
+## Fourth cluster
+
+Question: does the corrected budget of a supplier let members catch up under load? Its fault appears only at this size.
