@@ -3,6 +3,7 @@ package acceptance
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"net/http"
 	"os"
@@ -135,7 +136,13 @@ func TestStagedUpgradeUnderLoad(t *testing.T) {
 	stageBinary(t, later, c.nodes[:4]...)
 	changedPath, missingPath := stageBinary(t, later, changed), stageBinary(t, later, missing)
 	first.waitForUpgradeStates(t, "staged", "staged", "staged", "staged", "staged", "staged", "not_staged")
-	requireNoError(t, os.WriteFile(changedPath, append(readFile(t, later), 0), 0o700))
+	waitUntil(t, "the node does not execute "+changedPath+" to check it", func() bool {
+		err := os.WriteFile(changedPath, append(readFile(t, later), 0), 0o700)
+		if !errors.Is(err, syscall.ETXTBSY) {
+			requireNoError(t, err)
+		}
+		return err == nil
+	})
 	requireNoError(t, os.Remove(missingPath))
 	waitUntil(t, "apply counts neither file", func() bool {
 		exitCode, _, stderr := captureCommand(t, first.addConnectionFlags("upgrade", "apply")...)
