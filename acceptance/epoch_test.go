@@ -116,7 +116,10 @@ func checkBothVerifiers(t *testing.T, rosterPath string, paths ...string) {
 		if _, err := exec.LookPath("node"); err != nil {
 			continue
 		}
-		if output, err := exec.Command("node", "../verifier/verify.mjs", rosterPath, path).CombinedOutput(); err != nil {
+		output, err := exec.Command("node", "../verifier/verify.mjs", rosterPath, path).CombinedOutput()
+		if err != nil && strings.Contains(string(output), "a compressed segment requires Node.js") {
+			t.Logf("the second verifier is skipped for %s: %s", path, output[max(0, len(output)-200):])
+		} else if err != nil {
 			t.Errorf("the second verifier refuses %s: %v: %s", path, err, output[max(0, len(output)-500):])
 		}
 	}

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -58,6 +59,32 @@ func newTextHistory(h *history, batchCount, size int) *history {
 	return h
 }
 
+// checkCompressedFiles is checkBothVerifiers in a subtest, which is skipped where Node.js lacks zstd.
+func checkCompressedFiles(t *testing.T, h *history, files ...[]byte) {
+	t.Helper()
+	t.Run("second verifier", func(t *testing.T) {
+		if err := exec.Command("node", "--eval", "assert(zlib.zstdDecompressSync)").Run(); err != nil {
+			t.Skipf("expected Node.js 22.15 or later: %v", err)
+		}
+		checkBothVerifiers(t, h.NewRosterFile(), files...)
+	})
+}
+
+func TestSecondVerifierWithoutZstdRefusesOnlyCompressedFiles(t *testing.T) {
+	t.Parallel()
+	h := newTextHistory(newTwoPhaseHistory(), 2, 2000)
+	rosterPath := writeTemporaryFile(t, requireValue(h.NewRosterFile().Encode()))
+	runVerifier := func(file []byte) ([]byte, int) {
+		return runNode(t, "testdata/verify_without_zstd.mjs", rosterPath, writeTemporaryFile(t, file))
+	}
+	if output, exitCode := runVerifier(h.writeArchive(h.getFullManifest().Ranges...)); exitCode != 0 {
+		t.Errorf("exit code is %d for a plain file, expected 0: %s", exitCode, output)
+	}
+	if output, exitCode := runVerifier(h.writeCompressedArchive()); exitCode != 2 || !bytes.Contains(output, []byte("Node.js 22.15")) {
+		t.Errorf("exit code is %d for a compressed file, expected 2 and the required version: %s", exitCode, output)
+	}
+}
+
 func TestCompressedArchiveIsSmallerAndReadByRange(t *testing.T) {
 	t.Parallel()
 	h := newTextHistory(newTwoPhaseHistory(), 20, 150<<10)
@@ -68,7 +95,7 @@ func TestCompressedArchiveIsSmallerAndReadByRange(t *testing.T) {
 			len(compressed), len(splitExport(compressed)), len(plain))
 	}
 	requireSuccess(verifyEvidence(h.NewRosterFile(), compressed))
-	checkBothVerifiers(t, h.NewRosterFile(), compressed, plain)
+	checkCompressedFiles(t, h, compressed, plain)
 	index := requireValue(h.ParseArchiveIndex(requireValue(h.IndexArchive(bytes.NewReader(compressed))).Encode()))
 	for position := range h.deliveries {
 		deliveries, firstPosition, err := index.ReadSegment(bytes.NewReader(compressed), position)
@@ -103,6 +130,7 @@ func TestOnlyOnePlainFrameInATwoPhaseArchiveIsValid(t *testing.T) {
 		"nested":          func(body []byte) []byte { return compressBytes(compressBytes(body)) },
 		"only the magic":  func(body []byte) []byte { return compressBytes(body)[:4] },
 		"truncated":       func(body []byte) []byte { return compressBytes(body)[:500] },
+		"no last block":   func(body []byte) []byte { body = compressBytes(body); body[7] &^= 1; return body },
 		"over 8 MiB":      func([]byte) []byte { return compressBytes(make([]byte, 8<<20+1)) },
 		"understated size": func([]byte) []byte {
 			return slices.Replace(compressBytes(make([]byte, 64<<20)), 5, 9, 0, 0, 16, 0)
@@ -116,7 +144,7 @@ func TestOnlyOnePlainFrameInATwoPhaseArchiveIsValid(t *testing.T) {
 	parts := splitExport(h.writeExport(h.getFullManifest()))
 	signed := h.signExport(h.getFullManifest().Exporter, getFrameBody(parts[1]), compressBytes(getFrameBody(parts[2])))
 	checkErrorContains(t, verifyEvidence(h.NewRosterFile(), signed), "certificate")
-	checkBothVerifiers(t, h.NewRosterFile(), append(files, signed)...)
+	checkCompressedFiles(t, h, append(files, signed)...)
 
 	h = newTextHistory(newHistory(4), 2, 2000)
 	if plain = h.writeArchive(h.getFullManifest().Ranges...); !bytes.Equal(h.writeCompressedArchive(), plain) {
@@ -139,7 +167,7 @@ func TestSecondVerifierDecompressesEachLevel(t *testing.T) {
 			requireSuccess(verifyEvidence(h.NewRosterFile(), file))
 			files = append(files, file)
 		}
-		checkBothVerifiers(t, h.NewRosterFile(), files...)
+		checkCompressedFiles(t, h, files...)
 	}
 }
 
@@ -155,5 +183,5 @@ func TestSecondVerifierAgreesOnAlteredCompressedSegments(t *testing.T) {
 	for offset := range getFrameBody(splitExport(files[0])[2]) {
 		files = append(files, h.replaceSegment(files[0], func(body []byte) []byte { body[offset] ^= 1 << (offset % 8); return body }))
 	}
-	checkBothVerifiers(t, h.NewRosterFile(), files...)
+	checkCompressedFiles(t, h, files...)
 }

@@ -17,10 +17,9 @@ no release has read. The files of earlier epochs still verify with earlier relea
 random bodies. At low rates signatures dominate. On a 67 MB file of four members, the `zstd` command gave 4.2 at level 1 and 4.1 at level 3 for
 the whole file, so the library's default level was kept. Speed was not compared.
 
-**The second verifier** promises one file for Node.js 20, which has no zstd. Requiring Node.js 22.15 would have saved its 215 lines of decoder.
-The decoder was compared with the Go library on 43,859 frames: four levels of that library and three of the `zstd` command, for text, evidence and
-machine code, and every single-bit change of the small ones. They never returned different content. The library refused 10 altered frames with
-odd Huffman weights that the second decoder read as other content, which no signature covers. So a crafted frame with authentic content may
-exist that only the second verifier accepts. Neither can accept false content, since all checks follow the decompression.
+**The second verifier** first had its own decoder of 215 lines, since Node.js 20 has no zstd. On 43,859 frames it never returned other content than the
+Go library, but it decoded 10 altered frames that the library refused. `node:zlib` replaced it: only compressed files now need Node.js 22.15, and an earlier
+version exits with 2 on them. In Node.js 22.22, `zstdDecompressSync` returns without an error on a truncated frame and on data after a frame, so the
+verifier walks the block headers too.
 
 **Wrong guess.** The library's `DecodeAll` accepts several frames, and skippable ones. The format allows one, so the blocks are walked first.

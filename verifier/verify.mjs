@@ -1,7 +1,7 @@
 #!/usr/bin/env node
 // @ts-check
 // A second verifier of quorate's proofs and exports. It follows docs/formats.md, whose headings
-// name the sections below, and needs only Node.js 20. It favors brevity over speed.
+// name the sections below, and needs only Node.js 20, or 22.15 for compressed archive files. It favors brevity over speed.
 //
 //   node verify.mjs [--cutoff TIME] [--require-complete] ROSTER FILE
 //
@@ -14,6 +14,7 @@ import { closeSync, openSync, readFileSync, readSync, realpathSync, writeSync } 
 import process from "node:process";
 import { fileURLToPath } from "node:url";
 import { parseArgs } from "node:util";
+import zlib from "node:zlib";
 
 /** @typedef {"valid" | "invalid" | "unreadable" | "unknown_version" | "other_branch"} Verdict */
 /** @typedef {{earliest: bigint, latest: bigint}} Interval */
@@ -952,220 +953,24 @@ const formatCompleteness = (proven) => !proven ? ["no checkpoint proves that the
   ...(proven.pinned ? ["a closing in the given roster pins the checkpoints: keys that leak after it cannot forge them"] : []),
 ];
 
-// ---- Compressed segments: RFC 8878, since Node.js 20 has no decoder. The comments name its sections ----
-
-/** A row decodes to symbol, and the next state is base plus bitCount bits. @typedef {{log: number, rows: {symbol: number, bitCount: number, base: number}[]}} Table */
+// ---- Compression ----
 
 const ZSTD_MAGIC = Buffer.from("28b52ffd", "hex");
-const MAX_BLOCK_SIZE = 2 ** 17;
-/** @param {number} value is positive */
-const computeLog2 = (value) => 31 - Math.clz32(value);
-/** @param {number} count @param {number} value @returns {number[]} */
-const repeatValue = (count, value) => Array(count).fill(value);
-/** @param {Reader} reader @param {number} size in bytes */
-const readLittleEndian = (reader, size) => (size === 0 ? 0 : reader.readBytes(size).readUIntLE(0, size));
 
-/** Bits outside of data are 0. @param {Buffer} data @param {number} start in bits @param {number} count is at most 24 @returns {number} */
-function getBits(data, start, count) {
-  if (start < 0) return count + start > 0 ? getBits(data, 0, count + start) << -start : 0;
-  const index = start >> 3;
-  return ((data[index] | (data[index + 1] << 8) | (data[index + 2] << 16) | (data[index + 3] << 24)) >>> (start & 7)) & ((1 << count) - 1);
-}
-
-class BackwardBits {
-  /** @param {Buffer} data */
-  constructor(data) {
-    check(data[data.length - 1] > 0, "compressed bit stream lacks its end mark");
-    this.data = data;
-    /** It is negative after a read beyond the start. */
-    this.unreadCount = 8 * (data.length - 1) + computeLog2(data[data.length - 1]);
-  }
-  /** @param {number} count */
-  readBits(count) {
-    return getBits(this.data, (this.unreadCount -= count), count);
-  }
-  /** @param {Table} table @param {number} state */
-  readNextState({ rows }, state) {
-    return rows[state].base + this.readBits(rows[state].bitCount);
-  }
-}
-
-/** 4.1.1 @param {number} log @param {number[]} counts by symbol, with -1 for "less than 1" @returns {Table} */
-function buildFseTable(log, counts) {
-  const [size, symbols] = [1 << log, repeatValue(1 << log, 0)];
-  let [end, position] = [size, 0];
-  counts.forEach((count, symbol) => count < 0 && (symbols[--end] = symbol));
-  counts.forEach((count, symbol) => {
-    for (let index = 0; index < count; index++) {
-      symbols[position] = symbol;
-      do position = (position + (size >> 1) + (size >> 3) + 3) & (size - 1);
-      while (position >= end);
-    }
-  });
-  const nextStates = counts.map(Math.abs);
-  const rows = symbols.map((symbol) => {
-    const state = nextStates[symbol]++;
-    const bitCount = log - computeLog2(state);
-    return { symbol, bitCount, base: (state << bitCount) - size };
-  });
-  return { log, rows };
-}
-
-/** 4.1.1 @param {Reader} reader @param {number} maxLog @param {number} symbolCount */
-function readFseTable(reader, maxLog, symbolCount) {
-  const data = reader.data.subarray(reader.offset);
-  const [log, counts] = [5 + getBits(data, 0, 4), repeatValue(0, 0)];
-  check(log <= maxLog, `accuracy log is ${log}, expected at most ${maxLog}`);
-  let position = 4;
-  for (let remaining = 1 << log; remaining > 0; remaining -= Math.abs(counts[counts.length - 1])) {
-    const shortSize = computeLog2(remaining + 1);
-    const [threshold, short, long] = [(2 << shortSize) - remaining - 2, getBits(data, position, shortSize), getBits(data, position, shortSize + 1)];
-    position += short < threshold ? shortSize : shortSize + 1;
-    counts.push((short < threshold || long === short ? short : long - threshold) - 1);
-    for (let zeroCount = counts[counts.length - 1] === 0 ? 3 : 0; zeroCount === 3; position += 2) counts.push(...repeatValue((zeroCount = getBits(data, position, 2)), 0));
-    check(counts.length <= symbolCount, `table has more than ${symbolCount} symbols`);
-  }
-  reader.readBytes((position + 7) >> 3);
-  return buildFseTable(log, counts);
-}
-
-/** 4.2.1 @param {Reader} reader @returns {Table} whose rows are indexed by the next log bits */
-function readHuffmanTable(reader) {
-  const [header, weights] = [readLittleEndian(reader, 1), repeatValue(0, 0)];
-  if (header >= 128) weights.push(...[...reader.readBytes((header - 126) >> 1)].flatMap((byte) => [byte >> 4, byte & 15]).slice(0, header - 127));
-  else {
-    const compressed = new Reader(reader.readBytes(header));
-    const [table, bits] = [readFseTable(compressed, 6, 256), new BackwardBits(compressed.data.subarray(compressed.offset))];
-    let states = [bits.readBits(table.log), bits.readBits(table.log)];
-    check(bits.unreadCount >= 0, "Huffman weights are truncated");
-    for (; bits.unreadCount >= 0 && weights.length < 256; states = [states[1], bits.readNextState(table, states[0])]) weights.push(table.rows[states[0]].symbol);
-    weights.push(table.rows[states[0]].symbol);
-  }
-  const total = weights.reduce((sum, weight) => sum + Math.floor(2 ** (weight - 1)), 0);
-  check(weights.length < 256 && total > 0 && total < 2 ** 11, "Huffman weights are invalid");
-  const log = computeLog2(total) + 1;
-  weights.push(Math.log2(2 ** log - total) + 1);
-  check(weights.every(Number.isInteger) && weights.includes(1), "Huffman weights do not form a complete tree");
-  const entries = weights.map((weight, symbol) => ({ symbol, bitCount: log + 1 - weight, base: 0 })).filter(({ bitCount }) => bitCount <= log);
-  return { log, rows: entries.sort((left, right) => right.bitCount - left.bitCount).flatMap((entry) => Array(1 << (log - entry.bitCount)).fill(entry)) };
-}
-
-/** 3.1.1.3.2.1 @param {number} first @param {number[]} bitCounts */
-const buildLengthCodes = (first, bitCounts) => bitCounts.map((bitCount) => ({ bitCount, base: (first += 2 ** bitCount) - 2 ** bitCount }));
-const LITERAL_LENGTHS = buildLengthCodes(0, [...repeatValue(16, 0), 1, 1, 1, 1, 2, 2, 3, 3, 4, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15, 16]);
-const MATCH_LENGTHS = buildLengthCodes(3, [...repeatValue(32, 0), 1, 1, 1, 1, 2, 2, 3, 3, 4, 4, 5, 7, 8, 9, 10, 11, 12, 13, 14, 15, 16]);
-/** Literal lengths, offsets and match lengths. 3.1.1.3.2.2 */
-const SEQUENCE_CODES = [
-  { maxLog: 9, symbolCount: 36, predefined: buildFseTable(6, [4, 3, ...repeatValue(11, 2), 1, 1, 1, ...repeatValue(9, 2), 3, 2, ...repeatValue(5, 1), ...repeatValue(4, -1)]) },
-  { maxLog: 8, symbolCount: 31, predefined: buildFseTable(5, [...repeatValue(6, 1), 2, 2, 2, ...repeatValue(15, 1), ...repeatValue(5, -1)]) },
-  { maxLog: 9, symbolCount: 53, predefined: buildFseTable(6, [1, 4, 3, ...repeatValue(6, 2), ...repeatValue(37, 1), ...repeatValue(7, -1)]) },
-];
-
-class Decompressor {
-  size = 0;
-  recentOffsets = [1, 4, 8];
-  /** @type {Table | undefined} */
-  huffmanTable;
-  /** @type {Table[]} */
-  sequenceTables = [];
-  /** @param {number} contentSize */
-  constructor(contentSize) {
-    this.output = Buffer.alloc(contentSize);
-  }
-  /** @param {number} size @returns the next bytes of the output */
-  reserveOutput(size) {
-    check(size <= this.output.length - this.size, "compressed segment has more content than it states");
-    return this.output.subarray(this.size, (this.size += size));
-  }
-  /** 3.1.1.3.1 @param {Reader} reader */
-  readLiterals(reader) {
-    const [type, format] = [reader.data[0] & 3, (reader.data[0] >> 2) & 3];
-    const [headerSize, sizeBitCount] = type < 2 ? [[1, 2, 1, 3][format], [5, 12, 5, 20][format]] : [[3, 3, 4, 5][format], [10, 10, 14, 18][format]];
-    const header = reader.readBytes(headerSize);
-    const size = getBits(header, headerSize === 1 ? 3 : 4, sizeBitCount);
-    check(size <= MAX_BLOCK_SIZE, `block has ${size} literals`);
-    if (type < 2) return type === 0 ? reader.readBytes(size) : Buffer.alloc(size, readLittleEndian(reader, 1));
-    const [streams, literals] = [new Reader(reader.readBytes(getBits(header, 4 + sizeBitCount, sizeBitCount))), Buffer.alloc(size)];
-    if (type === 2) this.huffmanTable = readHuffmanTable(streams);
-    check(this.huffmanTable, "block repeats a missing Huffman table");
-    const [{ log, rows }, streamSizes] = [this.huffmanTable, buildArray(format === 0 ? 0 : 3, () => readLittleEndian(streams, 2))];
-    const partSize = Math.ceil(size / (streamSizes.length + 1));
-    check(partSize * streamSizes.length <= size, "block has too few literals for four streams");
-    for (let stream = 0; stream <= streamSizes.length; stream++) {
-      const bits = new BackwardBits(streams.readBytes(streamSizes[stream] ?? streams.data.length - streams.offset));
-      for (let index = stream * partSize; index < Math.min(size, (stream + 1) * partSize); index++) {
-        const row = rows[getBits(bits.data, bits.unreadCount - log, log)];
-        literals[index] = row.symbol;
-        bits.unreadCount -= row.bitCount;
-      }
-      check(bits.unreadCount === 0, "literals do not fill their stream");
-    }
-    return literals;
-  }
-  /** 3.1.1.3.2.1 @param {Reader} reader */
-  readSequenceTables(reader) {
-    const modes = readLittleEndian(reader, 1);
-    check((modes & 3) === 0, "reserved bits of the compression modes are set");
-    this.sequenceTables = SEQUENCE_CODES.map(({ maxLog, symbolCount, predefined }, index) => {
-      const mode = (modes >> (6 - 2 * index)) & 3;
-      if (mode === 1) return { log: 0, rows: [{ symbol: reader.readUint("repeated symbol", 1, 0, symbolCount - 1), bitCount: 0, base: 0 }] };
-      check(mode < 3 || this.sequenceTables.length > 0, "block repeats a missing table");
-      return mode === 0 ? predefined : mode === 2 ? readFseTable(reader, maxLog, symbolCount) : this.sequenceTables[index];
-    });
-  }
-  /** 3.1.1.4 and 3.1.1.5 @param {Buffer} literals @param {number} offsetValue @param {number} matchLength */
-  executeSequence(literals, offsetValue, matchLength) {
-    const index = offsetValue > 3 ? 3 : offsetValue - (literals.length > 0 ? 1 : 0);
-    const offset = offsetValue > 3 ? offsetValue - 3 : index === 3 ? this.recentOffsets[0] - 1 : this.recentOffsets[index];
-    this.recentOffsets.splice(Math.min(index, 2), 1);
-    this.recentOffsets.unshift(offset);
-    this.reserveOutput(literals.length).set(literals);
-    check(offset > 0 && offset <= this.size, `match offset is ${offset}, expected 1 to ${this.size}`);
-    const source = this.output.subarray(this.size - offset, this.size - Math.max(0, offset - matchLength));
-    this.reserveOutput(matchLength).fill(source); // It repeats a source that overlaps the match.
-  }
-  /** 3.1.1.3 @param {Reader} reader */
-  readCompressedBlock(reader) {
-    const [literals, first] = [new Reader(this.readLiterals(reader)), readLittleEndian(reader, 1)];
-    const count = first < 128 ? first : first < 255 ? (first - 128) * 256 + readLittleEndian(reader, 1) : 0x7f00 + readLittleEndian(reader, 2);
-    if (count > 0) {
-      this.readSequenceTables(reader);
-      const [tables, bits] = [this.sequenceTables, new BackwardBits(reader.readBytes(reader.data.length - reader.offset))];
-      const states = tables.map(({ log }) => bits.readBits(log));
-      for (let index = 1; index <= count; index++) {
-        const [literalCode, offsetCode, matchCode] = tables.map(({ rows }, kind) => rows[states[kind]].symbol);
-        check(offsetCode < 24, `offset code is ${offsetCode}, which exceeds a segment`);
-        const offsetValue = (1 << offsetCode) + bits.readBits(offsetCode);
-        const [matchLength, literalLength] = [MATCH_LENGTHS[matchCode], LITERAL_LENGTHS[literalCode]].map(({ base, bitCount }) => base + bits.readBits(bitCount));
-        this.executeSequence(literals.readBytes(literalLength), offsetValue, matchLength);
-        if (index < count) for (const kind of [0, 2, 1]) states[kind] = bits.readNextState(tables[kind], states[kind]);
-      }
-      check(bits.unreadCount === 0, "sequences do not fill their stream");
-    }
-    check(reader.offset === reader.data.length, "data follows the sequences");
-    this.reserveOutput(literals.data.length - literals.offset).set(literals.data.subarray(literals.offset));
-  }
-}
-
-/** 3.1.1 @param {Buffer} body starts with ZSTD_MAGIC */
-export function decompressSegment(body) {
+/** @param {Buffer} body starts with ZSTD_MAGIC */
+function decompressSegment(body) {
+  // The library accepts a truncated frame, and data after a frame, so the block headers (RFC 8878, 3.1.1.2) must span body exactly.
   const reader = new Reader(body.subarray(ZSTD_MAGIC.length));
-  const descriptor = readLittleEndian(reader, 1);
+  const [descriptor] = reader.readBytes(1);
   check([0x20, 0x60, 0xa0].includes(descriptor), `compressed segment has the descriptor ${descriptor}`);
-  const contentSize = readLittleEndian(reader, 1 << (descriptor >> 6)) + (descriptor === 0x60 ? 256 : 0);
-  check(contentSize <= 2 ** 23, `compressed segment has ${contentSize} bytes of content`);
-  const decompressor = new Decompressor(contentSize);
+  reader.readBytes(1 << (descriptor >> 6));
   for (let header = 0; (header & 1) === 0; ) {
-    header = readLittleEndian(reader, 3);
-    const [type, size, start] = [(header >> 1) & 3, header >> 3, decompressor.size];
-    check(type < 3, "block has the reserved type");
-    if (type === 0) decompressor.reserveOutput(size).set(reader.readBytes(size));
-    else if (type === 1) decompressor.reserveOutput(size).fill(readLittleEndian(reader, 1));
-    else decompressor.readCompressedBlock(new Reader(reader.readBytes(size)));
-    check(Math.max(size, decompressor.size - start) <= MAX_BLOCK_SIZE, `block has more than ${MAX_BLOCK_SIZE} bytes`);
+    header = reader.readBytes(3).readUIntLE(0, 3);
+    reader.readBytes(((header >> 1) & 3) === 1 ? 1 : header >> 3);
   }
-  check(reader.offset === reader.data.length && decompressor.size === contentSize, "compressed segment does not end with its content");
-  return decompressor.output;
+  check(reader.offset === reader.data.length, "compressed segment does not end with its last block");
+  check(zlib.zstdDecompressSync, `a compressed segment requires Node.js 22.15 or later with zstd, but this is ${process.version}`, "unreadable");
+  return zlib.zstdDecompressSync(body, { maxOutputLength: 2 ** 23, params: { [zlib.constants.ZSTD_d_windowLogMax]: 23 } });
 }
 
 // ---- Export ----
