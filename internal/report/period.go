@@ -28,6 +28,15 @@ func VerifyPeriod(output io.Writer, trusted *evidence.RosterFile, request eviden
 	r.writeCSVHeader(bulletinColumns)
 	request.Visit = r.newBulletinVisitor(senders)
 	request.Paths = slices.Compact(slices.Sorted(slices.Values(request.Paths)))
+	if openFile := request.Open; options.TimestampRoots != nil {
+		request.Open = func(path string) (io.ReadCloser, error) {
+			input, err := openFile(path)
+			if err != nil {
+				return nil, err
+			}
+			return r.digests.WrapReader(path, input), nil
+		}
+	}
 	verified, err := trusted.VerifyPeriod(request)
 	if err != nil {
 		return r.finishReport(nil, err)

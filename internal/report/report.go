@@ -107,12 +107,17 @@ type reporter struct {
 	warnings []string
 	// rowCount is the number of rows written.
 	rowCount int
+	// digests has those of the input files, if TimestampRoots is set.
+	digests timestamping.DigestRecorder
 }
 
 // Verify verifies the evidence in input against trusted, writes the report to output, and returns the
 // verifier's error. Rows are written before the verdict is known, and are proven only if the error is nil.
 func Verify(output io.Writer, trusted *evidence.RosterFile, input io.Reader, options Options) error {
 	r := newReporter(output, trusted, options)
+	if options.TimestampRoots != nil {
+		input = r.digests.WrapReader(options.Paths[0], io.NopCloser(input))
+	}
 	result, verdict := r.verifyInput(bufio.NewReader(input))
 	if verdict == nil && options.RequiresComplete {
 		verdict = r.requireCompleteness()

@@ -12,7 +12,7 @@ import (
 
 // verifyTimestamps requires a token under r.TimestampRoots for each of r.Paths.
 func (r *reporter) verifyTimestamps() error {
-	proof, err := timestamping.ProveExistence(r.TimestampRoots, r.Paths)
+	proof, err := timestamping.ProveExistence(r.TimestampRoots, r.Paths, r.digests.GetDigest)
 	if _, isIOError := errors.AsType[*fs.PathError](err); isIOError && !errors.Is(err, fs.ErrNotExist) {
 		return fmt.Errorf("%w: %w", evidence.ErrUnreadable, err)
 	} else if err != nil {

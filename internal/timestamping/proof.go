@@ -27,10 +27,10 @@ type Proof struct {
 
 // ProveExistence returns the earliest time by which tokens under roots prove that all the files at paths existed.
 // It fails if a file has no such token. Neither paths nor roots is empty. It reads no clock.
-func ProveExistence(roots *x509.CertPool, paths []string) (*Proof, error) {
+func ProveExistence(roots *x509.CertPool, paths []string, getDigest func(path string) (evidence.Digest, error)) (*Proof, error) {
 	digests, earliest := make([]evidence.Digest, len(paths)), map[evidence.Digest]*Proof{}
 	for index, path := range paths {
-		digest, err := hashFile(path)
+		digest, err := getDigest(path)
 		if err != nil {
 			return nil, err
 		}

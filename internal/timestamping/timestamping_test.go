@@ -150,7 +150,7 @@ func TestTokenCountsIfItIsTrustedUntilTheNextThatCounts(t *testing.T) {
 		for _, signer := range test.signers {
 			renewals = append(renewals, addToken(t, signer, path, path))
 		}
-		proof, err := ProveExistence(collectRoots(normal, expiring, later), []string{path})
+		proof, err := ProveExistence(collectRoots(normal, expiring, later), []string{path}, hashFile)
 		requireSuccess(t, err)
 		first, warnings := renewals[test.firstIndex], strings.Join(proof.Warnings, "")
 		if proof.TokenPath != first.TokenPath || proof.ExistedBy != first.Time || proof.Expiry != renewals[test.lastIndex].Expiry ||
@@ -167,7 +167,7 @@ func TestTokenCountsIfItIsTrustedUntilTheNextThatCounts(t *testing.T) {
 	_, err := Authority{URL: foreign.URL, Roots: collectRoots(normal)}.AddToken(t.Context(), GetChainPath(path), []string{path})
 	expectError(t, err, "unknown authority")
 	addToken(t, foreign, path, path)
-	_, err = ProveExistence(collectRoots(normal), []string{path})
+	_, err = ProveExistence(collectRoots(normal), []string{path}, hashFile)
 	expectError(t, err, "unknown authority")
 }
 
@@ -194,11 +194,11 @@ func TestAlteredOrMissingFileIsRefused(t *testing.T) {
 				continue
 			}
 			writeFile(t, "", target, string(altered))
-			_, err := ProveExistence(collectRoots(authority), []string{path})
+			_, err := ProveExistence(collectRoots(authority), []string{path}, hashFile)
 			expectError(t, err, "no valid timestamp token covers")
 		}
 		requireSuccess(t, os.Remove(target))
-		_, err = ProveExistence(collectRoots(authority), []string{path})
+		_, err = ProveExistence(collectRoots(authority), []string{path}, hashFile)
 		expectError(t, err, target)
 		_, err = Authority{URL: authority.URL}.AddToken(t.Context(), GetChainPath(path), []string{path})
 		expectError(t, err, target)
@@ -208,7 +208,7 @@ func TestAlteredOrMissingFileIsRefused(t *testing.T) {
 	// A valid first token of another chain is not the one that the second covers.
 	other := writeFile(t, t.TempDir(), "day.export", "content")
 	requireSuccess(t, os.Rename(addToken(t, authority, other, other).TokenPath, paths[1]))
-	_, err := ProveExistence(collectRoots(authority), []string{path})
+	_, err := ProveExistence(collectRoots(authority), []string{path}, hashFile)
 	expectError(t, err, "is not the file that")
 }
 
@@ -224,7 +224,7 @@ func TestDirectoryTokenCoversOnlyNewFiles(t *testing.T) {
 	checkpoint := writeFile(t, root, "checkpoints/2027-01-06/a.checkpoint", "checkpoint")
 	first := addToken(t, authority, root, archived, checkpoint)
 	added := writeFile(t, root, "epoch-1-a/000000/second.export", "second")
-	_, err := ProveExistence(collectRoots(authority), []string{archived, added})
+	_, err := ProveExistence(collectRoots(authority), []string{archived, added}, hashFile)
 	expectError(t, err, "covers "+added)
 
 	writeFile(t, "", checkpoint, "replaced")
@@ -233,7 +233,7 @@ func TestDirectoryTokenCoversOnlyNewFiles(t *testing.T) {
 		t.Errorf("the renewals are %+v and %+v, expected 2 new files each, and a warning for the replaced one", first, second)
 	}
 	for expected, paths := range map[*Renewal][]string{first: {archived}, second: {checkpoint, archived, added}} {
-		if proof, err := ProveExistence(collectRoots(authority), paths); err != nil || proof.TokenPath != expected.TokenPath {
+		if proof, err := ProveExistence(collectRoots(authority), paths, hashFile); err != nil || proof.TokenPath != expected.TokenPath {
 			t.Errorf("proof of %q is %+v with error %v, expected the token %s", paths, proof, err, expected.TokenPath)
 		}
 	}
@@ -249,6 +249,6 @@ func TestConcurrentRenewalReplacesNoToken(t *testing.T) {
 	}})
 	_, err := Authority{URL: loser.URL}.AddToken(t.Context(), GetChainPath(path), []string{path})
 	expectError(t, err, "another process")
-	_, err = ProveExistence(collectRoots(winner), []string{path})
+	_, err = ProveExistence(collectRoots(winner), []string{path}, hashFile)
 	requireSuccess(t, err)
 }
