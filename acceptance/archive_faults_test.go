@@ -72,8 +72,9 @@ func TestTokensOfAnArchiveSurviveItsAdoption(t *testing.T) {
 	n.waitForRecords(t, records...)
 	waitUntilMoved(t, n)
 	verifyArchive := func() (exitCode int, output string) {
-		exitCode, output, _ = captureCommand(t, "verify", "--roster", c.rosterPath, "--timestamp-ca", authority.RootPath, "--list", "--json",
-			"--require-complete", "--from-time", records[0].Interval.Earliest.Add(-time.Hour).Format(timeLayout),
+		exitCode, output, _ = captureCommand(t, "verify", "--roster", c.rosterPath, "--timestamp-ca", authority.RootPath,
+			"--list", "--json", "--require-complete",
+			"--from-time", records[0].Interval.Earliest.Add(-time.Hour).Format(timeLayout),
 			"--to-time", records[len(records)-1].Interval.Latest.Add(time.Minute).Format(timeLayout), n.getPath("archive"))
 		return exitCode, output
 	}

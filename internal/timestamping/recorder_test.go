@@ -16,7 +16,8 @@ func TestDigestRecorderRequiresOneContent(t *testing.T) {
 		hasDigest bool
 	}{{"partial", 2, false}, {"first", 100, true}, {"first", 100, true}, {"second", 100, false}, {"first", 100, false}} {
 		_, _ = io.CopyN(io.Discard, recorder.WrapReader("path", io.NopCloser(strings.NewReader(read.content))), read.limit)
-		if digest, err := recorder.GetDigest("path"); (err == nil) != read.hasDigest || err == nil && digest != sha256.Sum256([]byte("first")) {
+		digest, err := recorder.GetDigest("path")
+		if (err == nil) != read.hasDigest || err == nil && digest != sha256.Sum256([]byte("first")) {
 			t.Errorf("after the read %+v, the digest is %s and the error is %v", read, digest, err)
 		}
 	}
