@@ -33,6 +33,8 @@ One list with lost records marked would not do: a later restore that includes a 
 | 503 for a confirmed record | A power loss, and a start on a full disk: the node omits its last log frame, as documented. |
 | 200 for a new id | A second restore ended the streams before they had shown that the first kept the id. |
 | 201 for a known id | A member that was left out answered a retry from its own disk, apparently in the 0.3 s before it learned of the restore. The id of that lost record was then new. |
+| 503 for a confirmed record, after a restore | The `archive_dir` was that of a promoted standby, and the node refilled it. A member now lacks history until `archive_unavailable` ends. |
+| The follower serves lost records | By its times, a probe had waited for the restore, and was sent 9 s before the recovery existed. Such a probe is no longer judged. |
 | A backup's record is lost | Its member had been left out of an earlier restore, whose declared gap is final. |
 
 ## Findings
@@ -43,3 +45,5 @@ One list with lost records marked would not do: a later restore that includes a 
 | Before the [merge of fetched history](delivery-order.md) | `chronology` failed for 5 of 6 seeds at 7 members. A partition of 6 s sufficed: the node then delivered its own new bulletin first. |
 | First version of the [recovery](recovery.md) | A member that was left out, and returned in an epoch that the restore had rolled back, never joined: 3 of 10 seeds. |
 | The same | After a restore from backups that precede a change of the roster, a wiped node waited forever for a checkpoint's lost links. In another seed, no node finished the closed epoch. |
+| `5ff9360c6` | Seed 88116 is [K72](bug-K72-backups-of-rival-recoveries.md), with a new key among the backups. It also showed that a member in a rolled-back epoch never joined once new keys had signed a later recovery. `restore-group-with-new-keys.toml` has that case. |
+| `fd7afa304` to `232b09169` | A relay whose timeout had backed off sent certificates without a quorum of votes, and its peers blamed it. |

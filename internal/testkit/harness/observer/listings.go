@@ -182,7 +182,7 @@ func (o *Observer) probeExport(ctx context.Context, random *rand.Rand) {
 
 // exportRecords verifies the export that listing describes with the first roster, and reports whether the node served it.
 func (o *Observer) exportRecords(ctx context.Context, listing history.Listing, isProven bool) bool {
-	query := o.encodeQuery(&listing)
+	query, generation := o.encodeQuery(&listing), o.generationStart.Load()
 	if isProven {
 		query.Set("prove_complete", "true")
 	}
@@ -207,7 +207,9 @@ func (o *Observer) exportRecords(ctx context.Context, listing history.Listing, i
 		}
 		return nil
 	})
-	o.recordListing(&listing)
+	if generation == o.generationStart.Load() {
+		o.recordListing(&listing)
+	}
 	return listing.IsSuccess()
 }
 
@@ -237,7 +239,7 @@ func (o *Observer) probeReplay(ctx context.Context, random *rand.Rand) {
 		listing.TimeRange = &evidence.Interval{Earliest: o.drawTimeRange(random).Earliest, Latest: math.MaxInt64}
 	}
 	o.applyReadTopic(&listing.Filter)
-	query := o.encodeQuery(&listing)
+	query, generation := o.encodeQuery(&listing), o.generationStart.Load()
 	if start.member == o.member {
 		listing.CursorAt = start.issuedAt
 		query.Set("cursor", start.cursor)
@@ -246,6 +248,9 @@ func (o *Observer) probeReplay(ctx context.Context, random *rand.Rand) {
 	}
 	o.generationMutex.RLock()
 	defer o.generationMutex.RUnlock()
+	if generation != o.generationStart.Load() { // A follower cannot know of that restore yet.
+		return
+	}
 	ctx, cancel := context.WithTimeout(ctx, replayDuration)
 	defer cancel()
 	listing.Member, listing.Path, listing.Span.Start = o.member, "/v1/stream?"+query.Encode(), o.Clock.GetNow().Start
