@@ -35,7 +35,6 @@ type Anchor struct {
 	CounterID uint64
 	Counter   time.Duration
 	// Interval is what the source claims for the instant at which the counter had the value Counter.
-	// A suspect reading can have the member's earlier time instead.
 	Interval Interval
 }
 

@@ -34,10 +34,9 @@ machines then reboot, that source is repaired meanwhile, and `f` members stay do
 
 ## The cases that a node can know
 
-**Unequal freezes.** Envelopes on correct counters contain the true time, whatever the sources do, so they overlap. After a single step, a suspect reading now states its envelope in place of its anchor.
-One that overlaps this node's source and misses its envelope counts as a confirmation. With `f+1`, either this node's counter has failed or `f+1` others are faulty. So a common jump with at most `f` faulty counters or members
-confirms only those, and they are too few to confirm the rest. A member that has had a second contradiction states nothing, so freezes during a lasting refusal do not end it (`TestCounterFaultsDoNotLegitimizeCommonJump`).
-Freezes 50 ms apart and a mix with a reboot now resume (`TestGroupResumesAfterUnequalFreezesDuringPartition`). What is no longer refused: all sources jump, and `f+1` counters fail by different amounts within the same polls. Nodes see that exactly as they see these freezes.
+**Unequal freezes: built in 36956fa1, and removed.** After a single step, a suspect reading stated its envelope, and `f+1` envelopes that missed a node's own confirmed its source. Groups then resumed after freezes of unequal length.
+But the nodes see the same if all sources jump and `f+1` counters or members fail. In that run a node with a correct counter served a time that was 1 s off, where it had refused before
+(`TestCounterFaultsDoNotLegitimizeCommonJump`). A refusal until a reset is the lesser harm.
 
 **A source that was ahead by more than the outage.** After the reboot, the source minus its stored offset is before the stored time. So the offset is gone, and the holdover ends (`TestSourceThatWasAheadCountsAfterRepairDuringShortOutage`).
 
@@ -50,7 +49,7 @@ Freezes 50 ms apart and a mix with a reboot now resume (`TestGroupResumesAfterUn
 
 A source that was behind has the mirror image of the second row for every outage. The two times of each row are further apart than `max_reading_width`, so no reading can cover both. A reset ends the refusal within 2 s.
 
-**Not closed, and not proven impossible:** rate errors of unequal size in one outage. They contradict a member several times, as a freeze during a lasting refusal does, so that member states no envelope.
+**Not closed, and not proven impossible:** rate errors of unequal size in one outage. They contradict a member several times, as a freeze during a lasting refusal does.
 
 **Found on the way.** After a common slew of 50 s, a step to 10 ms beside the true time counted as a repair in 10 of 24 seeds, since the slew's drift allowance covered it. The intervals were wide and correct, but a refusal is promised.
 The test's one seed had passed. Such a step must now also fit the counter's earlier rate.

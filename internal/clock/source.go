@@ -152,9 +152,5 @@ func (n *Node) takeReading(session *session, now time.Duration) evidence.Reading
 	if interval.Latest < session.floor {
 		reading.State = evidence.SourceSuspect
 	}
-	envelope := session.projectInstant(n.getLeapEnvelope(), n.config.Drift)
-	if reading.State == evidence.SourceSuspect && n.hasOneStep() && envelope.IsInReadingRange() {
-		reading.Anchor.CounterID, reading.Anchor.Interval = reading.Anchor.CounterID|flagEnvelope, envelope
-	}
 	return reading
 }

@@ -164,31 +164,12 @@ func runFaultsDuringPartition(t *testing.T, startFault func(*host)) *simulation 
 }
 
 func TestGroupResumesAfterCounterFaultsDuringPartition(t *testing.T) {
-	s := runFaultsDuringPartition(t, func(h *host) { h.freezeProcess(time.Second) })
-	s.runForDuration(10 * time.Minute)
-	_, err := s.hosts[0].checkTime()
-	knownbug.ExpectFailure(t, "F268", err)
-	s.expectServiceAfterReset()
-}
-
-// No fault of the sources explains envelopes that miss each other.
-func TestGroupResumesAfterUnequalFreezesDuringPartition(t *testing.T) {
-	for name, startFault := range map[string]func(*host){
-		"all":        func(h *host) { h.freezeProcess(time.Second + time.Duration(h.index)*time.Second) },
-		"50ms apart": func(h *host) { h.freezeProcess(time.Second + time.Duration(h.index)*50*time.Millisecond) },
-		"with a reboot": func(h *host) {
-			if h.index == 2 {
-				restartHosts([]*host{h}, true)
-			} else if h.index < 2 {
-				h.freezeProcess(time.Second + time.Duration(h.index)*time.Second)
-			}
-		},
-	} {
-		t.Run(name, func(t *testing.T) {
-			s := runFaultsDuringPartition(t, startFault)
-			s.expectRecovery(3 * repairDelay)
-			s.expectService(time.Minute)
-		})
+	for _, increment := range []time.Duration{0, time.Second} {
+		s := runFaultsDuringPartition(t, func(h *host) { h.freezeProcess(time.Second + time.Duration(h.index)*increment) })
+		s.runForDuration(10 * time.Minute)
+		_, err := s.hosts[0].checkTime()
+		knownbug.ExpectFailure(t, "F268", err)
+		s.expectServiceAfterReset()
 	}
 }
 
@@ -197,6 +178,14 @@ func TestCounterFaultsDoNotLegitimizeCommonJump(t *testing.T) {
 		runFaultsDuringPartition(t, func(h *host) {
 			if h.setSourceOffset(time.Second); h.index == 0 {
 				h.freezeProcess(2 * time.Second)
+			}
+		}).expectRefusal(time.Minute)
+	})
+	// The nodes see the same as after freezes of 3, 4, 1 and 1 s without a jump.
+	t.Run("f+1 with the jump", func(t *testing.T) {
+		runFaultsDuringPartition(t, func(h *host) {
+			if h.setSourceOffset(time.Second); h.index < 2 {
+				h.freezeProcess(time.Duration(2+h.index) * time.Second)
 			}
 		}).expectRefusal(time.Minute)
 	})
@@ -296,22 +285,4 @@ func TestCommonFreezeIsRefusedAfterOnePoll(t *testing.T) {
 	s.runForDuration(5*time.Second + 2*testPollInterval)
 	setFaulty(s.hosts, false)
 	s.expectRefusal(10 * time.Second)
-}
-
-func TestFalseEnvelopesDoNotLegitimizeCommonJump(t *testing.T) {
-	s := startGroupWithRates(t, 7, narrowSource, 10e-6)
-	makeFaulty(s.hosts[:2], func(h *host) {
-		h.tamper = func(_ int, message Message) (Message, time.Duration) {
-			if original, isReading := message.(*ReadingMessage); isReading && hasFlag(&original.Reading, flagEnvelope) {
-				reading := original.Reading
-				reading.Anchor.Interval = shiftInterval(reading.Anchor.Interval, time.Duration(1+h.index)*time.Minute)
-				reading.Signature = fakeSigner(h.index).Sign(h.roster.GetReadingCheck(original.RoundID, &reading).Message)
-				return &ReadingMessage{RoundID: original.RoundID, Reading: reading}, 0
-			}
-			return message, 0
-		}
-	})
-	setSourceOffsets(s.hosts, time.Second)
-	s.runForDuration(refusalDelay)
-	s.expectRefusal(time.Minute)
 }

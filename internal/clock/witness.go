@@ -16,8 +16,6 @@ const (
 	flagStepped
 	// flagDrifting: a drift of its samples' centers has contradicted the member, and has kept its rate since.
 	flagDrifting
-	// flagEnvelope: the reading is suspect, and the interval of its anchor is the member's envelope at the instant of the round.
-	flagEnvelope
 
 	flagMask uint64 = 0xffff
 )
@@ -154,7 +152,6 @@ func (n *Node) updateSupport(readings []evidence.Reading, agreed evidence.Interv
 	}
 	alternative := session.projectInstant(n.getAlternativeTime(now), drift)
 	voucherCount, witnessCount, confirmationCount := n.countSupport(readings, source, alternative)
-	confirmationCount += n.countOtherSteps(readings, source, session)
 	isWitnessed, isConfirmed := witnessCount > roster.GetFaultBound() && !holdover.isCommon, confirmationCount > roster.GetFaultBound()
 	// An opener can omit readings, so one bundle withdraws no support.
 	holdover.isVouched = holdover.isVouched || voucherCount > roster.GetFaultBound()
@@ -165,21 +162,6 @@ func (n *Node) updateSupport(readings []evidence.Reading, agreed evidence.Interv
 	if isDecided && !holdover.isOnProbation(now) && !n.missesEnvelope(now) {
 		n.endHoldover()
 	}
-}
-
-// hasOneStep reports whether a single step is all that has separated the source from the envelope.
-func (n *Node) hasOneStep() bool {
-	return n.holdover.isSingleStep && n.holdover.previousOffset == 0 && n.trusted.envelope.isSet()
-}
-
-// countOtherSteps counts the suspect readings that overlap source, and whose envelope misses this node's. Envelopes
-// on correct counters overlap, whatever the sources do. So with f+1 of them, this node's counter or f+1 others have failed.
-func (n *Node) countOtherSteps(readings []evidence.Reading, source evidence.Interval, session *session) int {
-	envelope := session.projectInstant(n.getLeapEnvelope(), n.config.Drift)
-	return countReadings(readings, func(reading *evidence.Reading) bool {
-		hasEnvelope := reading.State == evidence.SourceSuspect && hasFlag(reading, flagEnvelope)
-		return n.hasOneStep() && hasEnvelope && reading.Interval.Overlaps(source) && !reading.Anchor.Interval.Overlaps(envelope)
-	})
 }
 
 // refutesEnvelope reports whether f+1 witnesses miss the envelope. One that has rebooted since this node's last round may share a lie.
