@@ -90,6 +90,14 @@ Single runs of 1,000 members on 100 machines, at 3,000 bulletins/s. All three **
 
 The simulator had predicted first quorums of 0.5 to 0.6 s beside 333 faulty forwarders, which there send no floods. [The causes](bug-K230-faults-at-a-thousand-members.md) are in the bug's file.
 
-## Fourth cluster
+## Fifth cluster
 
 Question: does the corrected budget of a supplier let members catch up under load? Its fault appears only at this size.
+
+One run at `50d78779` with a trace, on 100 machines, **failed**. A tenth lost power for 10 s. Of their 100 members, 90 voted again after 30 to 95 s, against 3 before, and the others not before the end.
+95% were accepted, with one change of relay and refusals from the third second on. Publishes took 615 / 5,499 ms at p50 / p99. A bulletin cost 73 messages, 1.2 MB and 66 ms of processor time.
+
+- A restarted member's fetch took 116 ms in the median, and 363 at p90. Its reply had only 67 links in the median, while the merge queue held thousands. The queue stalled in 3 of 20,559 replies.
+  So the size of the replies is the next limit. Why they are small was not traced.
+- The check of durability failed for one of 100,772 reads: a restarted node answered 503 `catching_up` for a record that it had streamed. That node served its other reads.
+  The read was of the first sender, so it probably timed out in the wait for the comparison at the start. The response's text was not kept.

@@ -16,5 +16,5 @@ func TestStreamStartsWithoutChecksumsOnASlowDisk(t *testing.T) {
 	if err == nil {
 		subscription.Close()
 	}
-	knownbug.ExpectFailure(t, "K290", err)
+	knownbug.ExpectFailure(t, "K291", err)
 }

@@ -1,4 +1,4 @@
-# K290: a stream without checksums times out on a slow disk
+# K291: a stream without checksums times out on a slow disk
 
 **Cause.** The response header `Quorate-Checksums` has the checksums that the request omitted, so the node reads one record for each such sender before it answers.
 The clients wait 10 s for a response. That allows 164 ms a read at 61 members, and 10 ms at 1,000. A position from a search, from `--after` or from `--from now` has no checksums.
