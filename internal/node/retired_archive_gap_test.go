@@ -8,6 +8,7 @@ import (
 
 	"github.com/hillcrest-clearing/quorate/evidence"
 	"github.com/hillcrest-clearing/quorate/internal/history"
+	"github.com/hillcrest-clearing/quorate/internal/testkit/knownbug"
 	"github.com/hillcrest-clearing/quorate/internal/testkit/testroster"
 )
 
@@ -200,4 +201,20 @@ func TestRetiredEpochWaitsForTheOnlyBackupThatProvesItsFiles(t *testing.T) {
 	time.Sleep(15 * time.Second) // The queries time out.
 	c.hosts[2].droppedKind.Store(0)
 	c.requireNoError(c.checkNoLoss())
+}
+
+// The file with sequence 20 has the certificate of sequence 29 among its trailing links.
+func TestRestoredGroupKeepsTheLinksThatAFileProvesBeforeALostOne(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 4)
+	links, _ := c.buildLongChain(30)
+	c.archiveLinksUpToARun(c.hosts[3], links)
+	c.startRestoredNodes()
+	c.waitForRecovery(c.hosts...)
+	var err error
+	c.waitUntil("an answer for sequence 20", func() bool {
+		_, err = c.hosts[3].history.GetRecord(0, 20)
+		return err == nil || history.IsLoss(err)
+	})
+	knownbug.ExpectFailure(t, "K255", err)
 }
