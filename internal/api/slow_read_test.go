@@ -115,9 +115,15 @@ func startSlowDiskFixture(t *testing.T) (*fixture, client.Position, *atomic.Int6
 	f.store = f.history.GetLastPart().Store
 	t.Cleanup(func() { f.store.Close() })
 	requireValue(f.store.Recover())(t)
-	position := f.startServer().readPosition(client.SubscribeOptions{}, memberCount)
+	subscription := requireValue(f.startServer().client.Subscribe(t.Context(), client.SubscribeOptions{}))(t)
+	defer subscription.Close()
+	for range memberCount {
+		requireValue(readNextBody(subscription))(t)
+	}
+	position := subscription.GetPosition()
 	position.Cursor = ""
 	f.deliverTexts(1, "", "next")
+	requireValue(readNextBody(subscription))(t) // The server's stream can outlive Close, and must not take a slow read.
 
 	fileSystem.slowReadCount.Store(memberCount)
 	return f, position, fileSystem.slowReadCount
