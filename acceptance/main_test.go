@@ -15,6 +15,8 @@ import (
 	"sync"
 	"testing"
 	"time"
+
+	"github.com/hillcrest-clearing/quorate/internal/testkit/testlock"
 )
 
 // waitTimeout bounds every wait for a condition. It detects a hang, and asserts no speed.
@@ -31,6 +33,7 @@ func TestMain(m *testing.M) {
 		panic(err)
 	}
 	flag.Parse()
+	defer testlock.AcquireProcessors()() // On two cores, the nodes lose their time beside those of the harness.
 	directory, err := os.MkdirTemp("", "quorate-acceptance-")
 	if err != nil {
 		panic(err)

@@ -5,7 +5,6 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"maps"
 	"net/http"
 	"path/filepath"
 	"slices"
@@ -196,24 +195,28 @@ func TestFaultyNodeCannotDeceiveAVerifiedFeed(t *testing.T) {
 	halt := c.nodes[0].publishBulletin(t, object{"body": "halt"}, http.StatusCreated)
 	time.Sleep(options.Roster.Roster.ComputeMaxLag()) // A live feed may lack a bulletin for this long.
 	resume := publishInOrder(t, c.nodes[3], object{"body": "resume"})
-	for _, name := range slices.Sorted(maps.Keys(feeds)) {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			isolated, redundant, eventCount := feeds[name][0], feeds[name][1], 0
-			redundant.checkRecords(t, halt, resume)
-			redundant.waitForLive(t, true)
-			// The first events were queued before the fault.
-			actual, err := isolated.readUntil(func(event client.Event) bool {
-				checkEqual(t, "live", event.Live, false)
-				eventCount++
-				return eventCount == 7
+	// With t.Parallel, the subtests would wait behind all other tests while the timeouts of the feeds run.
+	var subtests sync.WaitGroup
+	defer subtests.Wait()
+	for name := range feeds {
+		subtests.Go(func() {
+			t.Run(name, func(t *testing.T) {
+				isolated, redundant, eventCount := feeds[name][0], feeds[name][1], 0
+				redundant.checkRecords(t, halt, resume)
+				redundant.waitForLive(t, true)
+				// The first events were queued before the fault.
+				actual, err := isolated.readUntil(func(event client.Event) bool {
+					checkEqual(t, "live", event.Live, false)
+					eventCount++
+					return eventCount == 7
+				})
+				if actual != nil || err != nil {
+					t.Fatalf("the feed returns %v and error %v, expected neither", actual, err)
+				}
+				upstreams[name].isFaulty.Store(false)
+				isolated.checkRecords(t, halt, resume)
+				isolated.waitForLive(t, true)
 			})
-			if actual != nil || err != nil {
-				t.Fatalf("the feed returns %v and error %v, expected neither", actual, err)
-			}
-			upstreams[name].isFaulty.Store(false)
-			isolated.checkRecords(t, halt, resume)
-			isolated.waitForLive(t, true)
 		})
 	}
 }

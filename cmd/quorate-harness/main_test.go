@@ -19,6 +19,7 @@ import (
 	"github.com/hillcrest-clearing/quorate/internal/testkit/harness/checker"
 	"github.com/hillcrest-clearing/quorate/internal/testkit/harness/history"
 	"github.com/hillcrest-clearing/quorate/internal/testkit/harness/report"
+	"github.com/hillcrest-clearing/quorate/internal/testkit/testlock"
 	"github.com/hillcrest-clearing/quorate/internal/wait"
 )
 
@@ -30,6 +31,7 @@ func TestMain(m *testing.M) {
 		main()
 		return
 	}
+	defer testlock.AcquireProcessors()()
 	m.Run()
 }
 
