@@ -11,21 +11,13 @@ import (
 	"testing"
 	"time"
 
-	"github.com/hillcrest-clearing/quorate/internal/testkit/s3server"
 	"github.com/hillcrest-clearing/quorate/internal/testkit/testauthority"
 )
 
 func TestLocalLinksStayWhileTheBucketGivesFalseAnswers(t *testing.T) {
 	t.Parallel()
-	server, c := s3server.Start(t), initCluster(t, 4)
+	server, c, records := startClusterWithBucket(t)
 	n := c.nodes[0]
-	enableBucket(t, server, n)
-	startNodes(t, c.nodes...)
-	waitUntilReady(t, c.nodes...)
-	records := publishLinks(t, "first", 3, c.nodes...)
-	n.waitForRecords(t, records...)
-	waitUntil(t, "the bucket has a file", func() bool { return len(server.ListKeys(t, ".export")) > 0 })
-	waitUntilInBucket(t, n)
 
 	// Each fault answers with status to the requests that isAffected selects.
 	for index, fault := range []struct {

@@ -36,8 +36,9 @@ func waitUntilInBucket(t *testing.T, n *node) {
 	})
 }
 
-func TestBucketSurvivesAnOutageAWrongCredentialDamageAndAWipe(t *testing.T) {
-	t.Parallel()
+// startClusterWithBucket returns once the first node has the returned records only in its bucket.
+func startClusterWithBucket(t *testing.T) (*s3server.Server, *cluster, []record) {
+	t.Helper()
 	server, c := s3server.Start(t), initCluster(t, 4)
 	n := c.nodes[0]
 	enableBucket(t, server, n)
@@ -47,6 +48,13 @@ func TestBucketSurvivesAnOutageAWrongCredentialDamageAndAWipe(t *testing.T) {
 	n.waitForRecords(t, records...)
 	waitUntil(t, "the bucket has a file", func() bool { return len(server.ListKeys(t, ".export")) > 0 })
 	waitUntilInBucket(t, n)
+	return server, c, records
+}
+
+func TestBucketSurvivesAnOutageAWrongCredentialDamageAndAWipe(t *testing.T) {
+	t.Parallel()
+	server, c, records := startClusterWithBucket(t)
+	n := c.nodes[0]
 
 	const wrongKey = "a-wrong-secret"
 	for index, startFailure := range []func(){
