@@ -47,3 +47,16 @@ One list with lost records marked would not do: a later restore that includes a 
 | The same | After a restore from backups that precede a change of the roster, a wiped node waited forever for a checkpoint's lost links. In another seed, no node finished the closed epoch. |
 | `5ff9360c6` | Seed 88116 is [K72](bug-K72-backups-of-rival-recoveries.md), with a new key among the backups. It also showed that a member in a rolled-back epoch never joined once new keys had signed a later recovery. `restore-group-with-new-keys.toml` has that case. |
 | `fd7afa304` to `232b09169` | A relay whose timeout had backed off sent certificates without a quorum of votes, and its peers blamed it. |
+
+## Counts
+
+163 new seeds from 91000 and 92000 on, 42 with 7 members and the others with 4. Data was in memory, on 32 shared cores with a load average of 38 to 922.
+No run showed a loss or a wrong answer, and none failed by the host's load alone.
+
+| Commits | Runs | Failures |
+| --- | --- | --- |
+| `5ff9360c6`, `36956fa19` | 4, 16 | 91016 at 7 members: the false alarm of a refilled archive. |
+| `dd43ec01d`, `e505f6be3` | 20, 4 | 5 and 2: certificates without a quorum. |
+| `5fcdb7032`, `75d04291a`, `834361040`, `192ba1cc7` | 8, 4, 13, 19 | None. |
+| `e0f1d573d`, `a1626304f`, `50d78779a`, `5656f7a92` | 16, 10, 6, 18 | 91119 at `50d78779a`: the false alarm at the follower. |
+| `f07bc3e69`, `282c5d90b`, with the same product code | 6, 19 | None. |
