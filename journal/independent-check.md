@@ -284,3 +284,86 @@ Not covered: Byzantine members, counter drift, leap seconds, more than 101 membe
 | 14 | One of 4 nodes had a downlink of half the nominal load for 12 s, and was watched for 35 s. At 2 MB/s it refused time for 0 s before the fix of the fetches, and for 10 and 23 s after it. At 0.5 MB/s that was 31 s before, and 29 and 33 s after. The load is closed-loop on a shared machine, so it differs between runs, and the proxy adds buffers. | Remains, as a known limit in `docs/guarantees.md` |
 | 16 | Catch-up uses about half of a slow link: 20 MB at 2 MB/s took 17 to 20 s before that fix, and 22 to 23 s after it. In H, 32 nodes that had missed 21 s stayed unready for the 20 s in which eight of them and their clients shared 40 Mbit/s. | Remains. It costs only time, and the cause is not established. |
 | 17 | `docs/architecture.md` said that a slow downlink keeps room for time rounds, which finding 14 contradicts. | Fixed: it says so only of fetches. |
+
+## Fifth check, of the two-phase protocol
+
+A model that wrote none of the product reviewed the changed tests since 3fc6f7eb, read the new change of relay and the new time rounds, and ran the harness.
+It wrote the fix of finding 18, which nobody has reviewed. No human has reviewed its work. No run lost a bulletin or gave a wrong answer. One wrong answer was found by reading, and is fixed.
+
+### Promises
+
+| Promise | Rules of the harness |
+| --- | --- |
+| 1. One bulletin and interval for a sender and sequence, which survives a restart | `agreement`, `integrity`, `durability` |
+| 2. Totality, in the sender's order | `totality`, `order` |
+| 3. True time or a refusal, also in a time file and after a freeze | `time_interval`, `bulletin_interval`, `round_rule`, and a scenario's expected refusals |
+| 4. One round's intervals are equal | `round_overlap`, `round_rule` |
+| 5. Nothing unconfirmed without a quorum | `isolation` |
+| Proofs and exports verify offline | `contract`, `release` |
+| Refused and dropped bulletins are never delivered; an id is delivered once | `refusal`, `outcome`, `deadline`, `idempotency` |
+| Order across senders, and the lag of a live node | `chronology`, `lag` |
+| Complete 404s, searches, exports, verified feeds and periods | `completeness` |
+| A restore reuses no sequence and denies no loss; a replaced key is shut out | `recovery`, `retirement` |
+| No honest member is accused | `verdict` |
+| Honest senders are served, and service resumes | `availability`, `resumption`, `max_p99` |
+
+Only other tests cover timestamp tokens, hardware clocks and an archive in a bucket. No behavior of the harness collects complaints and shows the certificate to some members only, which the simulator's liars do.
+None alters the messages of a collected poll. None falsifies a pong to misplace a round that omits a member; that bound was checked by reading.
+
+### Findings
+
+| | Finding | State |
+| --- | --- | --- |
+| 18 | **Wrong time.** Since 36956fa1, if all sources jumped by 1 s while `f+1` counters failed, a node with a correct counter served the jump. It had refused before. | Fixed in ac41746d, which removes the rule and [widens F268 again](bug-F268-repaired-counter-counts-as-faulty.md). `TestCounterFaultsDoNotLegitimizeCommonJump` |
+| 19 | After a restart of all members, one faulty member forced 20 changes of relay with 20 stored certificates. | Fixed in 147a8f88. `TestReplayedTermCertificatesReplaceNoRelayAfterARestart` |
+| 20 | The test of a censor after a burst of changes no longer reached its case, at 3fc6f7eb already. The censor keeps its term. | Open, in K200, with a marked test |
+| 21 | The test of a drop in bandwidth had been eased, so that its original seed could miss both limits. | That seed must meet them again. |
+
+The other changed tests are as strict as before, or differ as the design does: an exposed member's complaint now counts. Three checks excuse more, each in a narrow case:
+a 503 on a disk that fills during a start, a 503 while a node refills its archive, and a missing round after the restart of an upgrade. The second verifier's tests of compressed files are skipped before Node.js 22.15.
+
+### Reproductions of earlier bugs
+
+Of 132 scripted cases, 123 hold, at a2c6503c to 8e3cbbb8. Twelve of them were ported to two phases: F1, F10, F43, F44 and F45.
+F1's attack with a lifetime of 10 s gets its late votes from a build without the wait at a start, and not from the product. The other ports have no such control.
+Nine prove nothing: six need a faulty member that was not ported (F26, F39, and parts of F1, F43 and F44), two miss their trigger (F11, F36), and the package's (F70) was not run.
+
+Twelve of the 123 first failed or did not finish their set-up, at the lowest priority and a load average of 200 to 900. Four of those were refusals of time (F40, F44, F48); where the script prints the status, it had `host_starved`.
+They hold at the normal priority, or at a lower load. The drift case of F1 and the crashes of F43 also needed changes to the script's timeouts and number of attempts.
+
+### Records under load
+
+Members lie (8 of 61, 22 of 103), and 12 more are wiped, killed, paused or frozen. At 61 members three of those are cut off instead, which is `byzantine-and-crashes.toml`. All ran on one shared machine with 32 cores.
+Every failure was of `availability` and `catch_up_within` alone.
+
+| Commit | Members | Bulletins/s | Cores of the nodes | Records | Time answers | Result |
+| --- | --- | --- | --- | --- | --- | --- |
+| 83436104 | 61 | 3,000 | 4.8 | 10,811 | 2,011 | **Failed**: 91% refused or timed out, at a load average of 700 |
+| 83436104 | 103 | 300 | | | | **No verdict** within 100 s, at a load average of 900 |
+| 8e3cbbb8 | 103 | 300 | 7.1 | 11,898 | 3,492 | **Failed**: 11% refused |
+| 770acde9 | 61 | 3,000 | 8.5 | 57,909 | 3,437 | **Failed**: 27% refused |
+| 770acde9 | 103 | 300 | 5.9 | 6,630 | 2,987 | **Failed**: 79% refused or timed out. Trusted time became up to 6 s wide, and delivery stalled for 16 s. |
+| 770acde9 | 61 | 3,000 | 14.6 | 78,850 | 6,096 | Passed, with a p99 of 353 ms |
+| 770acde9 | 103 | 300 | 14.6 | 13,906 | 5,217 | Passed, with a p99 of 384 ms |
+
+The last two repeat the two before them, with the same seeds, after other jobs had ended. The number of cores is the evidence for the cause; the stall was not traced further.
+
+### Every scenario, at 770acde9
+
+135 of the 138 files ran; the soak and the two with 1,000 members did not. 130 pass. The other five fail only `availability` or a limit on latency, and every Byzantine behavior acted in its own scenario.
+
+| Size | Files | Result |
+| --- | --- | --- |
+| As written, with 61 members | `steady`, `byzantine-mixed`, `mixed`, `wipe`, `restore`, `kill-all`, `power-loss`, `byzantine-and-crashes` | Passed, the last as above. The p99 of the first two was 69 and 83 ms. |
+| 61 or 101 members, 1,000/s for 10 s | The seven behaviors of forwarders | Passed |
+| 103 members in place of 301, at most 300/s, a third of the faults | The four of a large group | Passed |
+| 13 members for Byzantine ones, otherwise at most 7, mostly at 300/s | The other 116 | 110 passed |
+
+| Failure | Cause |
+| --- | --- |
+| `batch`: 73% got 429, and 79% at 61 members | The target of 100,000/s is not met. The third release and 3fc6f7eb fail alike at 7 members. |
+| `three-sites`: a p99 of 186 ms, and 223 at 61 members, against 100 | A [known miss](../docs/performance.md). The third release and 3fc6f7eb fail too. |
+| `relay-slowed`: a stall of 143 ms at 7 members, against 100 | The file needs `f` of 3 or more. It passes at 61 members, and counts as passed. |
+| `long-absence`, `late-wipe`, `retention-crash-and-wipe`: refusals | They ran at the lowest priority beside 14 other clusters, and refused from the first seconds, before any fault. They were not repeated, so their availability is unproven. |
+
+A first attempt at the lowest priority was ended after seven files. Five of them had failed `availability`, and one of those also a limit. All five pass at the normal priority.
