@@ -1,0 +1,26 @@
+# Figures of the two-phase protocol on busy hosts
+
+Problem: the final comparison with `837759b` ran on virtual machines (32 cores of an AMD EPYC without AVX-512 IFMA) whose hosts had other tenants.
+[Performance](../docs/performance.md#one-machine) has the first two series. The second was repeated because of its host, and the repetition's host was busier.
+
+Each cell has the seconds that the processors waited for the host, of the processor seconds used, in run order.
+
+| Series | Two phases | `837759b` |
+| --- | --- | --- |
+| `5656f7a`: relays and other loads | 422 of 2,629; 526 of 2,715; 152 of 2,818 | 45 of 841; 238 of 753; 15 of 813 |
+| `282c5d9` | 847 of 1,836; 38 of 2,190; 138 of 2,095 | 856 of 1,081; 368 of 1,079; 14 of 1,299 |
+| `282c5d9`, repeated | 447 of 811; 268 of 935; 372 of 887 | 343 of 896; 283 of 946; 239 of 941 |
+
+The repetition, with runs of 20 s and times in ms:
+
+| Scenario | Version | p50 | p99 | Worst sender's p99 | Changes of relay | Interval width, p50 | Got 429, of 59,864 |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| `byzantine-mixed` | Two phases | 106, 64, 111 | 1,722, 1,191, 705 | 2,082, 1,283, 834 | 1, 1, 0 | 51, 32, 55 | 0, 0, 0 |
+| | `837759b` | 443, 118, 232 | infinite, 478, 586 | infinite, 517, 695 | 11, 7, 10 | 91, 25, 46 | 607, 0, 0 |
+| `steady` | Two phases | 178, 63, 78 | infinite, 313, 284 | infinite, 394, 314 | 4, 0, 0 | 82, 27, 33 | 924, 0, 0 |
+| | `837759b` | 117, 122, 81 | 326, 456, 893 | 393, 527, 1,081 | 1, 1, 1 | 23, 24, 17 | 0, 0, 0 |
+
+No run gave a wrong answer. The long tails were not traced.
+
+Earlier commits had quieter hosts. The p99 of `steady` and of `byzantine-mixed` was 54 to 74 and 79 to 101 at `f04fa9c`, and 60 to 128 and 81 to 131 at `cff976a`.
+These series cannot tell whether `282c5d9` is slower than those.
