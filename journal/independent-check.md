@@ -357,13 +357,13 @@ The last two repeat the two before them, with the same seeds, after other jobs h
 | As written, with 61 members | `steady`, `byzantine-mixed`, `mixed`, `wipe`, `restore`, `kill-all`, `power-loss`, `byzantine-and-crashes` | Passed, the last as above. The p99 of the first two was 69 and 83 ms. |
 | 61 or 101 members, 1,000/s for 10 s | The seven behaviors of forwarders | Passed |
 | 103 members in place of 301, at most 300/s, a third of the faults | The four of a large group | Passed |
-| 13 members for Byzantine ones, otherwise at most 7, mostly at 300/s | The other 116 | 110 passed |
+| 13 members for Byzantine ones, otherwise at most 7, mostly at 300/s | The other 116 | 110 passed, and `relay-slowed` at 61 members |
 
 | Failure | Cause |
 | --- | --- |
 | `batch`: 73% got 429, and 79% at 61 members | The target of 100,000/s is not met. The third release and 3fc6f7eb fail alike at 7 members. |
 | `three-sites`: a p99 of 186 ms, and 223 at 61 members, against 100 | A [known miss](../docs/performance.md). The third release and 3fc6f7eb fail too. |
 | `relay-slowed`: a stall of 143 ms at 7 members, against 100 | The file needs `f` of 3 or more. It passes at 61 members, and counts as passed. |
-| `long-absence`, `late-wipe`, `retention-crash-and-wipe`: refusals | They ran at the lowest priority beside 14 other clusters, and refused from the first seconds, before any fault. They were not repeated, so their availability is unproven. |
+| `long-absence`, `late-wipe`, `retention-crash-and-wipe`: refusals | They ran at the lowest priority beside 14 other clusters, and refused from the first seconds, the last two before any fault. They were not repeated, so their availability is unproven. |
 
 A first attempt at the lowest priority was ended after seven files. Five of them had failed `availability`, and one of those also a limit. All five pass at the normal priority.
