@@ -24,3 +24,5 @@ No run gave a wrong answer. The long tails were not traced.
 
 Earlier commits had quieter hosts. The p99 of `steady` and of `byzantine-mixed` was 54 to 74 and 79 to 101 at `f04fa9c`, and 60 to 128 and 81 to 131 at `cff976a`.
 These series cannot tell whether `282c5d9` is slower than those.
+
+With the second release, `batch` at 15,000/s had a p99 of 284 to 581, and `low-bandwidth.toml` a longest stall of 374 to 889.
