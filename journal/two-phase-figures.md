@@ -26,3 +26,15 @@ Earlier commits had quieter hosts. The p99 of `steady` and of `byzantine-mixed` 
 These series cannot tell whether `282c5d9` is slower than those.
 
 With the second release, `batch` at 15,000/s had a p99 of 284 to 581, and `low-bandwidth.toml` a longest stall of 374 to 889.
+
+## A quiet host
+
+A third series of the same product code met a quiet host, and [Performance](../docs/performance.md#one-machine) has it. It is no slower than `f04fa9c` beyond the noise.
+A filter of the output cut off the last digit of one p99, which lay between 90 and 99 ms. It replaced these rows of the first series:
+
+| Scenario | Version | p50 | p99 | Worst sender's p99 | Changes of relay | Cores |
+| --- | --- | --- | --- | --- | --- | --- |
+| `steady`, 20 s | Today | 73, 34, 40 | 163, 58, 96 | 185, 79, 112 | 0, 0, 0 | 18 to 22 |
+| | Third | 133, 112, 74 | 706, 211, 109 | 936, 251, 141 | 3, 1, 0 | 19 to 22 |
+| `byzantine-mixed`, 20 s | Today | 160, 42, 69 | 354, 103, 198 | 413, 124, 227 | 0, 1, 2 | 12 to 16 |
+| | Third | 97% refused, 332, 80 | infinite, 933, 147 | infinite, 1,440, 160 | 14, 10, 1 | 11 to 15 |
