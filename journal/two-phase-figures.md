@@ -38,3 +38,12 @@ A filter of the output cut off the last digit of one p99, which lay between 90 a
 | | Third | 133, 112, 74 | 706, 211, 109 | 936, 251, 141 | 3, 1, 0 | 19 to 22 |
 | `byzantine-mixed`, 20 s | Today | 160, 42, 69 | 354, 103, 198 | 413, 124, 227 | 0, 1, 2 | 12 to 16 |
 | | Third | 97% refused, 332, 80 | infinite, 933, 147 | infinite, 1,440, 160 | 14, 10, 1 | 11 to 15 |
+
+## An unfinished comparison with CometBFT
+
+At 500 bulletins/s on a starved host, a timeout of 55 s ended each call before its last runs and its summary, so the page keeps the earlier table. The p99 of each first run, in ms:
+
+| Absent | quorate | CometBFT |
+| --- | --- | --- |
+| 0 | 173, 82, 127 | Not finished, 3,172, 4,021 |
+| 20 | 42, 1,831, 38 | 4,320, 7,258, 3,614 |
