@@ -103,6 +103,15 @@ func (e *Engine) Step(now Now, from int, message wire.Message) {
 	e.applyInput(now, func() { e.roles.routeMessage(from, message) })
 }
 
+// AbsorbLinks applies the certificates of verified links that the caller has fetched, and returns the confirmed height of each sender.
+func (e *Engine) AbsorbLinks(now Now, links []evidence.Delivery) (confirmedHeights []uint64) {
+	e.applyInput(now, func() { e.roles.absorbFetchedLinks(links) })
+	for sender := range e.roles.member.Roster.Members {
+		confirmedHeights = append(confirmedHeights, e.roles.state.GetDeliveredHeight(sender))
+	}
+	return confirmedHeights
+}
+
 // SetReachable records whether messages pass between this member and peer.
 func (e *Engine) SetReachable(now Now, peer int, isReachable bool) {
 	e.applyInput(now, func() {

@@ -75,6 +75,9 @@ func (v View) IsRejoined() bool { return v.roles.rejoin.IsComplete() }
 // ListAwaitedPeers returns the peers for whose state the rejoin waits because too many members have lost theirs, or nil.
 func (v View) ListAwaitedPeers() []int { return v.roles.rejoin.ListAwaitedPeers() }
 
+// ListPeersWithLostState returns the peers that have told the open rejoin that they lack some of their votes.
+func (v View) ListPeersWithLostState() []int { return v.roles.rejoin.ListPeersWithLostState() }
+
 // IsBehind reports whether the member is fetching deliveries in bulk, and is not current.
 func (v View) IsBehind() bool { return v.roles.isBehind() }
 

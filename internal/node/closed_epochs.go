@@ -43,6 +43,13 @@ func (c *closedEpochs) deliverStoredLinks(parts []*history.Part) {
 	}
 }
 
+// mayLackStoredLinks reports whether part is closed, and has yet to deliver the links of its closing that are on its disk.
+func (c *closedEpochs) mayLackStoredLinks(part *history.Part) bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return part.IsClosed() && part.NeedsLinks() && !c.isRecovered[part]
+}
+
 // deliverLinks delivers those of fetched that part lacks, and reports whether there were any. No engine uses part's store.
 func (c *closedEpochs) deliverLinks(part *history.Part, fetched []evidence.Delivery) bool {
 	c.mutex.Lock()

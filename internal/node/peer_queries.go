@@ -83,7 +83,7 @@ func (q *peerQueries) handleMessage(peer int, data []byte) (err error) {
 	case kindAddressQuery:
 		answer, err = q.node.addresses.BuildAnswer(reader, q.node.network.IsReachable)
 	default:
-		request := possessionRequest{nonce: nonce, isForked: q.node.conflicts.isForked}
+		request := possessionRequest{nonce: nonce, node: q.node}
 		if request.Query, err = repair.ParseQuery(reader, q.node.history.ListParts()); err == nil {
 			q.supplier.enqueueFetch(peer, request)
 		}

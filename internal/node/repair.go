@@ -29,6 +29,14 @@ func (n *Node) newRepairLoop() *repair.Loop {
 			n.driver.inspectEngine(func(engine *broadcast.Engine) { isAbove = engine.GetStreamStatus(sender).Head.Height > height })
 			return isAbove && !n.getVoterState().HasAllVotes()
 		},
+		AbsorbLinks: func(links []evidence.Delivery) (confirmedHeights []uint64) {
+			n.driver.applyInput(func(engine *broadcast.Engine, now broadcast.Now) { confirmedHeights = engine.AbsorbLinks(now, links) })
+			return confirmedHeights
+		},
+		ListPeersWithLostState: func() (peers []int) {
+			n.driver.inspectEngine(func(engine *broadcast.Engine) { peers = engine.ListPeersWithLostState() })
+			return peers
+		},
 		RestartEngine: func(restart repair.Restart) {
 			select {
 			case n.restarts <- restart:
@@ -148,12 +156,13 @@ func (c closedStores) DeliverLinks(part *history.Part, fetched []evidence.Delive
 // possessionRequest is a peer's kindPossessionQuery.
 type possessionRequest struct {
 	repair.Query
-	nonce    uint64
-	isForked func(part *history.Part, sender int) bool
+	nonce uint64
+	node  *Node
 }
 
 func (r possessionRequest) buildReply(context.Context) ([]byte, error) {
-	return r.AppendAnswer(encodePeerQuery(kindPeerReply, r.nonce, nil), func(sender int) bool { return r.isForked(r.Part, sender) }), nil
+	isForked := func(sender int) bool { return r.node.conflicts.isForked(r.Part, sender) }
+	return r.AppendAnswer(encodePeerQuery(kindPeerReply, r.nonce, nil), isForked, r.node.service.closed.mayLackStoredLinks(r.Part)), nil
 }
 
 func (possessionRequest) getProgress() uint64 { return 1 }

@@ -173,8 +173,9 @@ func (l *Loop) fetchLastLinks(ctx context.Context, e *epoch) (hasAdvanced bool, 
 		return true, nil
 	}
 	offers := l.surveyPeers(ctx, e, heights, l.Peers)
-	for _, hole := range l.listUnsuppliedHoles(e, heights, offers) {
+	for _, hole := range l.listUnsuppliedHoles(heights, offers) {
 		if hole.LastHeight < e.GetRetainedHeads()[hole.Sender].Height {
+			l.recordHole(e, hole)
 			e.Store.AllowHole(hole)
 			hasAdvanced = true
 		}
@@ -220,19 +221,38 @@ func (l *Loop) pollOpenEpoch(ctx context.Context, e *epoch) (hasAdvanced bool, e
 			return false, nil
 		}
 	}
-	above := e.newEmptyFetch()
-	for _, hole := range l.listUnsuppliedHoles(e, heights, l.surveyPeers(ctx, e, heights, l.Peers)) {
+	return false, l.crossHoles(ctx, e, heights)
+}
+
+// crossHoles continues the chains above the holes that follow heights. A survey alone proves no hole: the honest peers may hold
+// its links as locks, or get them after their answers. So the engine gets the link above it first, which confirms the locks below,
+// and the node discards its engine only if more than f peers admit that they have lost links.
+func (l *Loop) crossHoles(ctx context.Context, e *epoch, heights []uint64) error {
+	offers, above := l.surveyPeers(ctx, e, heights, l.Peers), e.newEmptyFetch()
+	holes := l.listUnsuppliedHoles(heights, offers)
+	for _, hole := range holes {
 		above[hole.Sender] = hole.LastHeight
 	}
 	if !asksForLinks(above) {
-		return false, nil
+		return nil
 	}
-	links, err := e.fetch(ctx, above)
-	if links = selectFirstRuns(e.File.Roster, above, links); len(links) > 0 {
+	reply, err := e.fetch(ctx, above)
+	links := selectFirstRuns(e.File.Roster, above, reply)
+	confirmedHeights, peersWithLostState := l.AbsorbLinks(links), l.ListPeersWithLostState()
+	for _, hole := range holes {
+		isAboveHole := func(link evidence.Delivery) bool { return link.Ready.Sender == hole.Sender }
+		if confirmedHeights == nil || confirmedHeights[hole.Sender] >= hole.FirstHeight ||
+			offers.countWitnesses(hole.Sender, peersWithLostState) <= e.File.Roster.GetFaultBound() {
+			links = slices.DeleteFunc(links, isAboveHole)
+		} else if slices.ContainsFunc(links, isAboveHole) {
+			l.recordHole(e, hole)
+		}
+	}
+	if len(links) > 0 {
 		l.RestartEngine(Restart{LinksAboveHoles: links})
 		l.polledHeights, l.hasFoundHole = nil, true
 	}
-	return false, err
+	return err
 }
 
 // findUnsuppliedHeads returns a Restart.IntactHeads if the engine must lower one of them. A damaged head has no later link
@@ -291,15 +311,16 @@ func selectFirstRuns(roster *evidence.Roster, heights []uint64, reply []evidence
 }
 
 // listUnsuppliedHoles returns the holes of offers, unless the node's own links may be on another branch than the peers'.
-func (l *Loop) listUnsuppliedHoles(e *epoch, heights []uint64, offers survey) []store.Hole {
+func (l *Loop) listUnsuppliedHoles(heights []uint64, offers survey) []store.Hole {
 	if state := l.GetHealth(); state.IsComparing || state.HasConflict {
 		return nil
 	}
-	holes := offers.listHoles(heights)
-	e.needsSurvey = e.needsSurvey || len(holes) > 0
-	for _, hole := range holes {
-		l.Logger.Warn("no member has some links of a sender: the node continues above them", "epoch", e.File.Roster.Epoch,
-			"sender", e.File.Roster.Members[hole.Sender].Name, "first_height", hole.FirstHeight, "last_height", hole.LastHeight)
-	}
-	return holes
+	return offers.listHoles(heights)
+}
+
+// recordHole precedes the continuation of a chain above hole.
+func (l *Loop) recordHole(e *epoch, hole store.Hole) {
+	e.needsSurvey = true
+	l.Logger.Warn("no member has some links of a sender: the node continues above them", "epoch", e.File.Roster.Epoch,
+		"sender", e.File.Roster.Members[hole.Sender].Name, "first_height", hole.FirstHeight, "last_height", hole.LastHeight)
 }

@@ -39,6 +39,10 @@ type Config struct {
 	GetHealth   func() health.State
 	// HasEngine is false until the node has decided where its stores start, and while its disk fails.
 	HasEngine func() bool
+	// AbsorbLinks gives verified links to the engine, and returns its confirmed height of each sender, or nil without an engine.
+	AbsorbLinks func(links []evidence.Delivery) (confirmedHeights []uint64)
+	// ListPeersWithLostState is that of broadcast.View.
+	ListPeersWithLostState func() []int
 	// RestartEngine stops the engine, and starts another. It does not wait.
 	RestartEngine func(Restart)
 	// MayLowerHead reports whether the member has lost votes, and its engine has a link of sender above height.

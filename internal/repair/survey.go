@@ -44,11 +44,17 @@ func ParseQuery(reader *codec.Reader, parts []*history.Part) (Query, error) {
 }
 
 // AppendAnswer appends the answer of q.Part's store. It offers no link of a sender for which isWithheld is true.
-func (q Query) AppendAnswer(buffer []byte, isWithheld func(sender int) bool) []byte {
+// mayLackStoredLinks is true until a closed part has delivered the links of its closing that it holds as locks or prepared links.
+func (q Query) AppendAnswer(buffer []byte, isWithheld func(sender int) bool, mayLackStoredLinks bool) []byte {
 	deadline, lowestHeights := time.Now().Add(answerTime), slices.Repeat([]uint64{noHeight}, len(q.Heights))
 	heads, needsNoRead := q.Part.Store.GetHeads(), q.IsProbe && q.Part.Store.HasAllLinks()
 	for sender, height := range q.Heights {
-		if height >= heads[sender].Height || isWithheld(sender) {
+		if height == store.SkipSender || isWithheld(sender) {
+			continue
+		} else if height >= heads[sender].Height {
+			if mayLackStoredLinks {
+				lowestHeights[sender] = unknownHeight
+			}
 			continue
 		}
 		if needsNoRead {
@@ -82,15 +88,23 @@ func readHeights(reader *codec.Reader, count int) []uint64 {
 type survey struct {
 	// lowestHeights has, by sender, the lowest offered height, or noHeight.
 	lowestHeights []uint64
+	// offeringPeers has, by sender, the peers that offer any link.
+	offeringPeers map[int][]int
 	// isUnknown is indexed by sender. It is true if a peer has not answered, or cannot tell yet.
 	isUnknown []bool
 	// isSearching is true if a peer cannot tell yet.
 	isSearching bool
 }
 
+func newSurvey(senderCount int) survey {
+	return survey{
+		lowestHeights: slices.Repeat([]uint64{noHeight}, senderCount), offeringPeers: map[int][]int{}, isUnknown: make([]bool, senderCount),
+	}
+}
+
 // surveyPeers asks peers at once for their links above heights. A query to only one is a probe.
 func (l *Loop) surveyPeers(ctx context.Context, e *epoch, heights []uint64, peers []int) survey {
-	result := survey{lowestHeights: slices.Repeat([]uint64{noHeight}, len(heights)), isUnknown: make([]bool, len(heights))}
+	result := newSurvey(len(heights))
 	if !asksForLinks(heights) {
 		return result
 	}
@@ -103,7 +117,7 @@ func (l *Loop) surveyPeers(ctx context.Context, e *epoch, heights []uint64, peer
 	queries.Wait()
 	var claimants []string
 	for index, answer := range answers {
-		if result.addAnswer(answer); claimsNextLink(answer, heights) {
+		if result.addAnswer(peers[index], answer); claimsNextLink(answer, heights) {
 			claimants = append(claimants, l.epochs[len(l.epochs)-1].File.Roster.Members[peers[index]].Name)
 		}
 	}
@@ -135,15 +149,15 @@ func (l *Loop) logClaimants(e *epoch, claimants []string) {
 }
 
 // addAnswer takes a malformed answer as an absent one.
-func (s *survey) addAnswer(answer []byte) {
+func (s *survey) addAnswer(peer int, answer []byte) {
 	reader := codec.NewReader(answer)
 	heights := readHeights(reader, len(s.lowestHeights))
 	isAbsent := reader.Finish() != nil
 	for sender, height := range heights {
 		if isAbsent || height == unknownHeight {
 			s.isUnknown[sender], s.isSearching = true, s.isSearching || !isAbsent
-		} else {
-			s.lowestHeights[sender] = min(s.lowestHeights[sender], height)
+		} else if height != noHeight {
+			s.lowestHeights[sender], s.offeringPeers[sender] = min(s.lowestHeights[sender], height), append(s.offeringPeers[sender], peer)
 		}
 	}
 }
@@ -156,4 +170,9 @@ func (s *survey) listHoles(heights []uint64) (holes []store.Hole) {
 		}
 	}
 	return holes
+}
+
+// countWitnesses returns how many peers admit a loss that explains the hole of sender: they have links above it, or have lost state.
+func (s *survey) countWitnesses(sender int, peersWithLostState []int) int {
+	return len(slices.Compact(slices.Sorted(slices.Values(slices.Concat(s.offeringPeers[sender], peersWithLostState)))))
 }

@@ -23,9 +23,9 @@ func TestHoleEndsBelowTheLowestOfferOfAllPeers(t *testing.T) {
 		"an answer is malformed":      {[][]byte{offer(20), append(offer(20), 0)}, nil},
 		"an offer is below the query": {[][]byte{offer(20), offer(1)}, nil},
 	} {
-		result := survey{lowestHeights: []uint64{noHeight}, isUnknown: make([]bool, 1)}
-		for _, answer := range each.answers {
-			result.addAnswer(answer)
+		result := newSurvey(1)
+		for peer, answer := range each.answers {
+			result.addAnswer(peer, answer)
 		}
 		if holes := result.listHoles([]uint64{height}); !slices.Equal(holes, each.expected) {
 			t.Errorf("%s: holes are %+v, expected %+v", name, holes, each.expected)

@@ -140,6 +140,16 @@ func (r *Rejoin) MarkAsCopy() { r.guard.isCopy = true }
 // ListAwaitedPeers returns the peers whose state alone keeps the rejoin from completing, or nil. The result is immutable.
 func (r *Rejoin) ListAwaitedPeers() []int { return r.awaitedPeers }
 
+// ListPeersWithLostState returns the peers whose answers to the open query lack some of their votes. It is nil after the rejoin.
+func (r *Rejoin) ListPeersWithLostState() (peers []int) {
+	for peer, answer := range r.answers {
+		if answer != nil && !answer.state.HasAllVotes() {
+			peers = append(peers, peer)
+		}
+	}
+	return peers
+}
+
 // NeedsRecovery reports whether the epoch may have lost votes, and the member has the state of every awaited peer on disk.
 // It then helps to close the epoch, and votes in it only if enough members turn out to have all their votes.
 func (r *Rejoin) NeedsRecovery() bool { return r.hasMergedAll && !r.IsComplete() }
