@@ -95,7 +95,7 @@ func (f *RosterFile) verifyEpochArchive(input *bufio.Reader, visit exportVisitor
 // VerifyArchive is VerifyExport on one core, for an archive file of r's epoch. It checks only the checksums of the file's rosters.
 // visit may be nil, which is faster.
 func (r *Roster) VerifyArchive(input io.Reader, visit func(*ExportedBulletin) error) error {
-	buffered := bufio.NewReader(input)
+	buffered := newExportInput(input)
 	_, _, err := readArchiveRosters(buffered)
 	if err == nil {
 		_, err = (&epochScope{roster: r, isSerial: true}).verifyExport(buffered, visit, r.verifySignedEnd)
@@ -120,7 +120,7 @@ type indexedSegment struct {
 }
 
 func (r *Roster) readArchiveStart(input io.Reader) (*frameReader, ExportManifest, error) {
-	buffered := bufio.NewReader(input)
+	buffered := newExportInput(input)
 	_, offset, err := readArchiveRosters(buffered)
 	if err != nil {
 		return nil, ExportManifest{}, err

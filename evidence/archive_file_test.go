@@ -2,8 +2,11 @@ package evidence_test
 
 import (
 	"bytes"
+	"errors"
+	"io"
 	"slices"
 	"testing"
+	"testing/iotest"
 
 	"github.com/hillcrest-clearing/quorate/evidence"
 )
@@ -74,6 +77,22 @@ func TestArchiveFileOfALaterEpochVerifiesUnderEveryRoster(t *testing.T) {
 	t.Parallel()
 	checkArchiveFileOfSecondEpoch(t, newEpochs())
 	checkArchiveFileOfSecondEpoch(t, addTwoEpochs(newThreePhaseEpochHistory()))
+}
+
+func TestFailedFirstReadIsNoWrongFormat(t *testing.T) {
+	t.Parallel()
+	second := newEpochs()[1]
+	file := second.writeEpochArchive(second.epoch.File, make([]evidence.SequenceRange, len(second.heads)))
+	openInput := func() io.Reader { // Only its second read fails.
+		return iotest.TimeoutReader(io.MultiReader(bytes.NewReader(file[:1]), bytes.NewReader(file[1:])))
+	}
+	_, indexError := second.IndexArchive(openInput())
+	_, exportError := second.epoch.File.VerifyExport(openInput(), nil)
+	for _, err := range []error{indexError, exportError, second.VerifyArchive(openInput(), nil)} {
+		if !errors.Is(err, iotest.ErrTimeout) {
+			t.Errorf("the error is %v, expected that of the read", err)
+		}
+	}
 }
 
 func checkArchiveFileOfSecondEpoch(t *testing.T, epochs []epochHistory) {

@@ -189,7 +189,7 @@ func (f *RosterFile) VerifyExport(input io.Reader, visit func(*Roster, *Exported
 }
 
 func (f *RosterFile) verifyAnyExport(input io.Reader, visit exportVisitor) ([]ExportPart, error) {
-	buffered := bufio.NewReader(input)
+	buffered := newExportInput(input)
 	start, rosterDigest := peekStart(buffered)
 	if hasDomain(start, TagEpochArchive) {
 		return f.verifyEpochArchive(buffered, visit)

@@ -1,7 +1,6 @@
 package evidence
 
 import (
-	"bufio"
 	"cmp"
 	"errors"
 	"fmt"
@@ -90,7 +89,7 @@ func (f *RosterFile) VerifyPeriod(request PeriodRequest) (*VerifiedPeriod, error
 
 // readUnverifiedParts returns the parts of an export. Those of an archive file have only the roster, the closings and the manifest.
 func (f *RosterFile) readUnverifiedParts(input io.ReadCloser, reopen func() (io.ReadCloser, error)) ([]ExportPart, error) {
-	buffered := bufio.NewReader(input)
+	buffered := newExportInput(input)
 	_, rosterDigest := peekStart(buffered)
 	forms, _, err := readArchiveRosters(buffered)
 	epochs := f

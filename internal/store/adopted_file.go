@@ -42,7 +42,7 @@ func (f *adoptedFile) readLinks(ctx context.Context, a *archive) (writeError err
 	table, unreviewed := index.NewMemtable(), []evidence.Delivery{}
 	f.invalidity = a.periodFiles.CheckFile(f.File, func(ordinal uint64, link evidence.Delivery) error {
 		if err := f.addLink(link); err != nil {
-			return err
+			return periodfile.MarkInvalid(err)
 		}
 		f.rows = append(f.rows, a.indexLink(table, newLinkRecord(ordinal, link), removedOffset))
 		if table.CountEntries() >= a.tuning.maxMemtableCount || ordinal+1 == f.End {

@@ -50,7 +50,7 @@ func (a *Adoption) selectProven(ctx context.Context, links []evidence.Delivery) 
 	return a.SelectProven(ctx, links)
 }
 
-var errNotOnBranch = errors.New("its links are not known to be on the group's branch")
+var errNotOnBranch = periodfile.MarkInvalid(errors.New("its links are not known to be on the group's branch"))
 
 // adopter is one call of AdoptFiles.
 type adopter struct {
@@ -195,7 +195,7 @@ func (d *adopter) listCandidates(first uint64) ([]periodfile.File, error) {
 
 // refuseFile keeps this process from trying file again, unless it returns the cause as one that may end.
 func (d *adopter) refuseFile(file periodfile.File, cause error) error {
-	if d.WaitsForAccess && isAccessError(cause) || errors.Is(cause, disk.ErrUnavailable) {
+	if d.WaitsForAccess && d.store.ClassifyRead(cause) == ReadUnknown || errors.Is(cause, disk.ErrUnavailable) {
 		return fmt.Errorf("adopt archive files: %w", cause)
 	}
 	d.store.retention.refusedFiles.Store(file, struct{}{})
@@ -252,8 +252,10 @@ func (d *adopter) adoptFile(ctx context.Context, file *adoptedFile) (isAdopted b
 	if file.failure != nil || ctx.Err() != nil {
 		return false, cmp.Or(ctx.Err(), file.failure)
 	}
-	if cause := cmp.Or(file.invalidity, d.checkChains(file)); cause != nil {
-		return false, d.refuseFile(file.File, cause)
+	if file.invalidity != nil {
+		return false, d.refuseFile(file.File, file.invalidity)
+	} else if cause := d.checkChains(file); cause != nil {
+		return false, d.refuseFile(file.File, periodfile.MarkInvalid(cause))
 	} else if !d.isFileOnBranch(ctx, file) {
 		if ctx.Err() != nil {
 			return false, ctx.Err()

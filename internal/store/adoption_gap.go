@@ -64,7 +64,7 @@ func (d *adopter) fillGap(ctx context.Context, current *progress, later periodfi
 		}
 	}
 	if gap.First == gap.End {
-		return d.refuseFile(later, errors.New("no peer has the links before it"))
+		return d.refuseFile(later, periodfile.MarkInvalid(errors.New("no peer has the links before it")))
 	}
 	return d.writeGapFile(ctx, gap)
 }

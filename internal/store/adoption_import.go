@@ -3,9 +3,7 @@ package store
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
-	"io/fs"
 	"slices"
 
 	"github.com/hillcrest-clearing/quorate/evidence"
@@ -72,8 +70,8 @@ func (d *adopter) selectUpperFiles(files []periodfile.File) (selected []*tracedF
 		isUpper := file.End >= minEnd
 		if !isUpper {
 			ranges, err := d.files.ReadRanges(file)
-			if isPathError(err) {
-				return nil, fmt.Errorf("import archive files: %w", err)
+			if d.store.ClassifyRead(err) == ReadUnknown {
+				return nil, fmt.Errorf("import %s: %w", d.files.DescribeFile(file), err)
 			}
 			for sender, sequences := range ranges {
 				isUpper = isUpper || sequences.Last > heads[sender].LastSequence
@@ -95,10 +93,8 @@ func (d *adopter) listAllFiles() (all []periodfile.File, _ error) {
 	for first := uint64(0); ; {
 		ownFiles, ownError := d.files.ListLaterFiles(first)
 		files, siblingError := d.files.ListSiblingFiles(first)
-		for _, err := range []error{ownError, siblingError} {
-			if isPathError(err) {
-				return nil, fmt.Errorf("list archive files: %w", err)
-			}
+		if err := cmp.Or(ownError, siblingError); err != nil {
+			return nil, fmt.Errorf("list archive files: %w", err)
 		}
 		if files = append(ownFiles, files...); len(files) == 0 {
 			return all, nil
@@ -205,10 +201,4 @@ func (r *fileImport) commitLinks(selected []evidence.Delivery) error {
 		return link.Ready.Height <= heads[link.Ready.Sender].Height
 	}), 0
 	return nil
-}
-
-// isPathError is isAccessError that includes EIO, which a network file system returns during an outage.
-func isPathError(err error) bool {
-	_, isMatch := errors.AsType[*fs.PathError](err)
-	return isMatch
 }

@@ -15,7 +15,7 @@ import (
 // So after a restore, a store takes exactly the ancestors of anchors. Those are Ends, its heads, and then, from the newest file
 // to the oldest, the last links of each file that neither the peers nor the links taken so far contradict.
 
-var errBrokenChain = errors.New("a link does not extend the previous one of its sender")
+var errBrokenChain = periodfile.MarkInvalid(errors.New("a link does not extend the previous one of its sender"))
 
 // chainEnd is a height and the digest of the link there.
 type chainEnd struct {
@@ -92,8 +92,8 @@ func (d *adopter) traceFiles(ctx context.Context, files []periodfile.File) ([]*t
 func (t *tracer) addOwnAnchors() (err error) {
 	for sender, end := range t.Ends {
 		if t.readEndDigest != nil && end.Height > 0 {
-			if end.Digest, err = t.readEndDigest(sender); isAccessError(err) { // After damage, the sender has no such anchor.
-				return err
+			if end.Digest, err = t.readEndDigest(sender); t.store.ClassifyRead(err) == ReadUnknown {
+				return err // After damage, the sender has no such anchor.
 			}
 		}
 		t.addAnchor(sender, chainEnd{end.Height, end.Digest})
@@ -211,7 +211,7 @@ func (t *tracer) compareLastLink(sender int, chain *fileChain) {
 
 // dropFile removes the chains of file, unless it returns cause, which then says nothing about the bytes of file.
 func (d *adopter) dropFile(ctx context.Context, file *tracedFile, cause error) error {
-	if ctx.Err() != nil || isPathError(cause) {
+	if ctx.Err() != nil || d.store.ClassifyRead(cause) == ReadUnknown {
 		return fmt.Errorf("import %s: %w", d.files.DescribeFile(file.File), cmp.Or(ctx.Err(), cause))
 	}
 	clear(file.chains)

@@ -13,7 +13,7 @@ import (
 	"github.com/hillcrest-clearing/quorate/internal/store/periodfile"
 )
 
-var errOtherLinks = errors.New("the file has other links than the data directory, or another delivery order")
+var errOtherLinks = periodfile.MarkInvalid(errors.New("the file has other links than the data directory, or another delivery order"))
 
 var errIsHead = errors.New("the link has no successor in the store")
 

@@ -63,7 +63,7 @@ func (f *bucketFixture) injectFailures(check func()) {
 
 func (f *bucketFixture) requireUnavailable(err error) {
 	f.t.Helper()
-	if !errors.Is(err, disk.ErrUnavailable) || f.store.isPermanentDamage(err) {
+	if !errors.Is(err, disk.ErrUnavailable) || f.store.ClassifyRead(err) != ReadUnknown {
 		f.t.Fatalf("the error is %v, expected disk.ErrUnavailable and no permanent damage", err)
 	}
 }
@@ -133,7 +133,8 @@ func (f *bucketFixture) checkRemovalWaitsForReadBack() {
 func (f *bucketFixture) checkDamagedObjectIsReplaced() {
 	f.server.DamageObject(f.t, f.paths[0])
 	f.server.DamageObject(f.t, f.listKeys(".idx")[2])
-	if _, err := readStream(f.store, StreamOptions{}); !f.store.isPermanentDamage(err) || !strings.Contains(err.Error(), f.paths[0]) {
+	_, err := readStream(f.store, StreamOptions{})
+	if f.store.ClassifyRead(err) != ReadWrong || !strings.Contains(err.Error(), f.paths[0]) {
 		f.t.Fatalf("the error is %v, expected damage of %s", err, f.paths[0])
 	}
 	requireNoError(f.t, f.store.ArchivePeriods(f.t.Context(), f.now, f.fetchLinks))

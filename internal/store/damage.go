@@ -10,6 +10,8 @@ import (
 	"github.com/hillcrest-clearing/quorate/internal/wait"
 )
 
+var errIndexDamaged = fmt.Errorf("%w: index", ErrDamaged)
+
 // Damage names the lowest link of a sender that is known to be unreadable.
 type Damage struct {
 	Sender int
@@ -107,7 +109,7 @@ func (e *environment) reportIndexDamage(cause error) error {
 		e.damage.totalCount.Add(1)
 		e.logger.Error("the index is damaged: the node rebuilds it from the archive", "error", cause)
 	}
-	return fmt.Errorf("%w: index: %w", ErrDamaged, cause)
+	return fmt.Errorf("%w: %w", errIndexDamaged, cause)
 }
 
 // requestRebuild schedules a rebuild that begins after the call.

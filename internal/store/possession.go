@@ -5,14 +5,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io/fs"
 	"slices"
 	"sort"
-	"syscall"
 	"time"
 
 	"github.com/hillcrest-clearing/quorate/evidence"
-	"github.com/hillcrest-clearing/quorate/internal/store/periodfile"
 )
 
 // errSearchTimeout reports that FindSuppliedLink has reached its deadline. The next call continues.
@@ -30,7 +27,7 @@ func (s *Store) FindSuppliedLink(sender int, height uint64, deadline time.Time) 
 			// Of the skipped links that follow, the store may have only the last.
 			height = max(height+1, max(skippedHeight, 1)-1)
 			continue
-		case !s.isPermanentDamage(err):
+		case s.ClassifyRead(err) != ReadWrong:
 			return nil, err
 		}
 		holder := s
@@ -81,20 +78,6 @@ func (s *Store) reportUncertifiedHeads() {
 			s.addDamage(Hole{sender, head.Height, head.Height})
 		}
 	}
-}
-
-// isAccessError reports whether err is a failure to reach a file, which says nothing about its bytes.
-func isAccessError(err error) bool {
-	_, isPathError := errors.AsType[*fs.PathError](err)
-	return isPathError && !errors.Is(err, syscall.EIO)
-}
-
-// isPermanentDamage reports whether readError shows that the stored bytes of a link are wrong.
-// A file that is missing, inaccessible or slow may return, and a rebuild or a migration may find the link.
-func (s *Store) isPermanentDamage(readError error) bool {
-	mayReturn := isAccessError(readError) || errors.Is(readError, periodfile.ErrMissing) ||
-		errors.Is(readError, errNoDirectory) || errors.Is(readError, errUnchecked)
-	return errors.Is(readError, errDeclaredLost) || errors.Is(readError, ErrDamaged) && !mayReturn && !s.IsRebuilding()
 }
 
 // listUnsuppliedLinks lists the link of sender at height as damaged, with the later ones in a period file of which nothing is
@@ -173,7 +156,7 @@ func (s *Store) describeHole(hole Hole) (_ evidence.Loss, isKnown bool) {
 				return a.progress.base.getLength(sender).LastSequence, nil
 			})
 			return loss, err == nil
-		case !s.isPermanentDamage(err):
+		case s.ClassifyRead(err) != ReadWrong:
 			return evidence.Loss{}, false
 		}
 	}

@@ -1,7 +1,7 @@
 package periodfile
 
 import (
-	"bufio"
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -49,19 +49,19 @@ func (d *Directory) ReadSegment(ordinal uint64, checkLink func(evidence.Delivery
 			}
 			files, index = slices.Delete(files, index, index+1), -1 // The loop may have skipped an earlier revision for it.
 		}
-		if failure == nil || errors.Is(err, disk.ErrUnavailable) { // That file may be intact.
+		if failure == nil || !errors.Is(err, ErrInvalid) { // That file may be intact.
 			failure = fmt.Errorf("%s: %w", d.DescribeFile(file), err)
 		}
 	}
 	return nil, failure
 }
 
-// FindUnreadableEnd returns the End of the only file that has ordinal, if no segment of it can be located, and otherwise ordinal.
+// FindUnreadableEnd returns the End of the only file that has ordinal, if it is too damaged to locate a segment, and otherwise ordinal.
 func (d *Directory) FindUnreadableEnd(ordinal uint64) uint64 {
 	files, err := d.ListFilesInSpan(Span{First: ordinal, End: ordinal + 1})
 	if err != nil || len(files) != 1 {
 		return ordinal
-	} else if _, err := d.loadIndex(files[0]); err == nil || errors.Is(err, disk.ErrUnavailable) {
+	} else if _, err := d.loadIndex(files[0]); !errors.Is(err, ErrInvalid) {
 		return ordinal
 	}
 	return files[0].End
@@ -79,12 +79,12 @@ func (d *Directory) loadSegment(file File, ordinal uint64) (*Segment, error) {
 	if err != nil {
 		return nil, err
 	}
-	input, err := d.fs.Open(d.getFilePath(file))
-	if err != nil {
-		return nil, err
-	}
-	defer input.Close()
-	deliveries, firstIndex, err := index.ReadSegment(input, int(ordinal-file.First))
+	var deliveries []evidence.Delivery
+	var firstIndex int
+	err = parseFile(context.Background(), d.fs, d.getFilePath(file), func(input *fileInput) (err error) {
+		deliveries, firstIndex, err = index.ReadSegment(input, int(ordinal-file.First))
+		return err
+	})
 	first := file.First + uint64(firstIndex)
 	return &Segment{Span: Span{First: first, End: min(file.End, first+uint64(len(deliveries)))}, File: file, deliveries: deliveries}, err
 }
@@ -107,7 +107,7 @@ func (d *Directory) rebuildIndex(file File) (index *evidence.ArchiveIndex, err e
 	if file.Name == "" {
 		return nil, ErrMissing
 	}
-	err = d.readFromDisk(d.getFilePath(file), func(input io.Reader) error {
+	err = d.readFromDisk(context.Background(), d.getFilePath(file), func(input io.Reader) error {
 		index, err = d.roster.IndexArchive(input)
 		return err
 	})
@@ -123,20 +123,9 @@ func (d *Directory) rebuildIndex(file File) (index *evidence.ArchiveIndex, err e
 	return index, nil
 }
 
-// readFromDisk calls read with the file at path, after dropping its clean pages from the page cache.
-func (d *Directory) readFromDisk(path string, read func(io.Reader) error) error {
-	input, err := d.fs.Open(path)
-	if err != nil {
-		return err
-	}
-	defer input.Close()
-	disk.DropCachedPages(input)
-	return read(bufio.NewReader(input))
-}
-
 // ReadRanges returns the sequences that file states for each sender.
 func (d *Directory) ReadRanges(file File) (ranges []evidence.SequenceRange, err error) {
-	err = d.readFromDisk(d.getFilePath(file), func(input io.Reader) error {
+	err = d.readFromDisk(context.Background(), d.getFilePath(file), func(input io.Reader) error {
 		manifest, err := d.roster.ReadArchiveManifest(input)
 		ranges = manifest.Ranges
 		return err

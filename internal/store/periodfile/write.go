@@ -102,22 +102,7 @@ func (d *Directory) writeExport(path string, plan *Plan, writeLinks func(write f
 }
 
 func (d *Directory) verifyExport(ctx context.Context, path string) error {
-	return d.readFromDisk(path, func(input io.Reader) error {
-		return d.roster.VerifyArchive(contextReader{ctx: ctx, input: input}, nil)
-	})
-}
-
-// contextReader fails once ctx has ended.
-type contextReader struct {
-	ctx   context.Context
-	input io.Reader
-}
-
-func (r contextReader) Read(data []byte) (int, error) {
-	if err := r.ctx.Err(); err != nil {
-		return 0, err
-	}
-	return r.input.Read(data)
+	return d.readFromDisk(ctx, path, func(input io.Reader) error { return d.roster.VerifyArchive(input, nil) })
 }
 
 // VerifyFile verifies the evidence in file as an auditor would.
