@@ -1,6 +1,7 @@
 package chainproof
 
 import (
+	"context"
 	"slices"
 	"testing"
 	"testing/synctest"
@@ -105,4 +106,48 @@ func TestCatchUpNeedsOneSearchWhileTheQuorumLasts(t *testing.T) {
 	f.prover.SetQuorum(false)
 	f.prover.SetQuorum(true)
 	requireResult("after a loss of the quorum", genuine[20:25], 5, true)
+}
+
+// The honest peers lack the links. Peer 0 contradicts the first query of each search, and ignores the further ones.
+func TestContradictingPeerDelaysNoComparison(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const round = evidence.Time(1e18)
+		hidden, empty := buildChain(nil, 30, 1), []evidence.Delivery{}
+		hidden[29].Certificate = testGroup.Confirm(round, hidden[29].Ready)
+		f := newFixture(t, hidden, buildChain(nil, 30, 2), empty, empty, empty, empty, nil)
+		f.heads, f.unforkedSince = nil, map[int]evidence.Time{1: round, 2: round, 3: round, 4: round}
+		hasReplied, sendQuery := map[uint64]bool{}, f.epoch.SendQuery
+		f.epoch.SendQuery = func(peer int, data []byte) bool {
+			if query, _ := ParseQuery(testRoster, data); peer == 0 {
+				defer func() { hasReplied[query.nonce] = true }()
+				return hasReplied[query.nonce] || sendQuery(peer, data)
+			}
+			return sendQuery(peer, data)
+		}
+		// The peers vouch for the last link, from which none of them can trace the others.
+		for _, links := range [][]evidence.Delivery{hidden[:10], hidden[29:], hidden[:20]} {
+			startedAt := time.Now()
+			if count := len(f.prover.RemoveOtherBranches(t.Context(), f.epoch, links, nil)); count != len(links) || time.Since(startedAt) > 0 {
+				t.Errorf("%d links remain after %s, expected %d without a wait", count, time.Since(startedAt), len(links))
+			}
+		}
+	})
+}
+
+func TestVouchedLinksWaitForNoOtherSearch(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const round = evidence.Time(1e18)
+		genuine := buildChain(nil, 30, 1)
+		genuine[29].Certificate = testGroup.Confirm(round, genuine[29].Ready)
+		f := newFixture(t, genuine, slices.Repeat([][]evidence.Delivery{genuine}, 6)...)
+		f.heads, f.unforkedSince = nil, map[int]evidence.Time{0: round, 1: round, 2: round, 3: round, 4: round, 5: round}
+		f.prover.SetQuorum(true)
+		f.prover.RemoveOtherBranches(t.Context(), f.epoch, genuine, nil)
+		f.prover.turn <- struct{}{}
+		ctx, cancel := context.WithTimeout(t.Context(), time.Hour)
+		defer cancel()
+		if count := len(f.prover.RemoveOtherBranches(ctx, f.epoch, genuine, nil)); count != len(genuine) {
+			t.Errorf("%d links remain during another search, expected %d", count, len(genuine))
+		}
+	})
 }

@@ -76,6 +76,9 @@ func (p *Prover) FindDigests(ctx context.Context, epoch *Epoch, heights map[int]
 
 // runSearches adds to result until a search proves every height or extends no trace.
 func (p *Prover) runSearches(ctx context.Context, epoch *Epoch, heights map[int]uint64, result *findings) {
+	if p.acceptVouchedLinks(ctx, epoch, heights, result) {
+		return
+	}
 	for hasAdvanced := true; hasAdvanced && len(result.digests) < len(heights) && ctx.Err() == nil; {
 		select {
 		case p.turn <- struct{}{}:
@@ -84,6 +87,24 @@ func (p *Prover) runSearches(ctx context.Context, epoch *Epoch, heights map[int]
 		case <-ctx.Done():
 		}
 	}
+}
+
+// acceptVouchedLinks completes result, and returns true, if more than f peers have vouched for the claimed links.
+// It needs no turn, so the searches for the links of faulty peers do not delay a catch-up.
+func (p *Prover) acceptVouchedLinks(ctx context.Context, epoch *Epoch, heights map[int]uint64, result *findings) bool {
+	unforkedSince, _ := p.vouchers.findUnforkedSince(p.roster.GetFaultBound())
+	if !isCovered(result.confirmedSince, unforkedSince) || epoch.RequiresTrace {
+		return false
+	}
+	for sender, height := range heights {
+		result.digests[sender] = result.claimed[sender]
+		for _, trusted := range epoch.ListTrusted(ctx, sender, height) {
+			if trusted.Height == height {
+				result.digests[sender] = trusted.Digest
+			}
+		}
+	}
+	return true
 }
 
 // runSearch adds to result for at most p.timeout, and reports whether a trace has advanced.
@@ -99,13 +120,7 @@ func (p *Prover) runSearch(ctx context.Context, epoch *Epoch, heights map[int]ui
 			s.addTarget(ctx, sender, height)
 		}
 	}
-	unforkedSince, replyCount := p.vouchers.findUnforkedSince(s.faultBound)
-	if isCovered(s.confirmedSince, unforkedSince) && !epoch.RequiresTrace {
-		for sender := range s.targets {
-			result.digests[sender] = result.claimed[sender]
-		}
-		return false
-	}
+	_, replyCount := p.vouchers.findUnforkedSince(s.faultBound)
 	if s.confirmedSince > 0 && len(s.targets) > 0 {
 		p.vouchers.expectReplies(s.nonce)
 	}

@@ -15,6 +15,8 @@ type target struct {
 	// hasAnswered is keyed by peer. holders has those peers, by the digest that they have at height.
 	hasAnswered map[int]bool
 	holders     map[evidence.Digest][]int
+	// hasVoucher is true if one of those has only vouched for the claimed link. No peer need be able to trace from that.
+	hasVoucher bool
 }
 
 // findings is the result of consecutive searches. Its maps are keyed by sender.
@@ -120,7 +122,7 @@ func (s *search) askWitnesses(ctx context.Context, witnesses witnesses) {
 func (s *search) askPeers(ctx context.Context, peers []int) {
 	for len(s.targets) > 0 {
 		s.sendQueries(peers)
-		needsProof := s.claimed == nil || s.isContradicted()
+		needsProof := s.claimed == nil || s.mayBeRefuted()
 		if !needsProof && len(s.hasReplied) >= s.quorumSize-1 {
 			break
 		}
@@ -142,10 +144,12 @@ func (s *search) recordUnopposed(peerCount int) {
 	}
 }
 
-// isContradicted reports whether a peer has another digest than the claimed one at an unproven height.
-func (s *search) isContradicted() bool {
-	for sender := range s.targets {
-		if s.countContradictions(sender) > 0 {
+// mayBeRefuted reports whether a peer has another digest than the claimed one at an unproven height, and further replies can
+// prove that: by a trace, or by f+1 holders. Faulty peers alone meet neither condition for a link that the honest ones lack.
+func (s *search) mayBeRefuted() bool {
+	silentCount := len(s.isAsked) - 1 - len(s.hasReplied)
+	for sender, open := range s.targets {
+		if count := s.countContradictions(sender); count > 0 && (open.provenHeight > 0 || count+silentCount > s.faultBound) {
 			return true
 		}
 	}
@@ -175,7 +179,7 @@ func (s *search) addReply(received reply) (hasAdvanced bool) {
 		received.entries = nil
 		for sender, open := range s.targets {
 			ready := &evidence.Ready{Header: evidence.Header{Sender: sender, Digest: s.claimed[sender]}, Height: open.height}
-			received.entries = append(received.entries, ready)
+			received.entries, open.hasVoucher = append(received.entries, ready), true
 		}
 	}
 	for _, entry := range received.entries {
@@ -190,12 +194,15 @@ func (s *search) addReply(received reply) (hasAdvanced bool) {
 			open.hasAnswered[received.peer] = true
 			open.holders[entry.Digest] = append(open.holders[entry.Digest], received.peer)
 			if len(open.holders[entry.Digest]) > s.faultBound && !s.RequiresTrace {
-				s.lastWitnesses = open.holders[entry.Digest]
-				proven.addDigest(evidence.Position{Height: open.height, Digest: entry.Digest}, open.height)
+				if s.lastWitnesses, s.digests[entry.Sender] = open.holders[entry.Digest], entry.Digest; !open.hasVoucher {
+					proven.addDigest(evidence.Position{Height: open.height, Digest: entry.Digest}, open.height)
+				}
 			}
 		}
-		if digest, isProven := proven[open.height]; isProven {
+		if digest, isTraced := proven[open.height]; isTraced {
 			s.digests[entry.Sender] = digest
+		}
+		if _, isProven := s.digests[entry.Sender]; isProven {
 			delete(s.targets, entry.Sender)
 		}
 	}
