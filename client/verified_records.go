@@ -80,8 +80,9 @@ func (b *recordBuilder) addGaps(end evidence.Time, gaps ...evidence.Gap) {
 		if !b.selectsSender(gap.Sender) || gap.Last <= b.position.After[gap.Sender] {
 			continue
 		}
+		isLoss := gap.IsLossFor(b.filter.Sender != "", b.position.After[gap.Sender])
 		b.position.After[gap.Sender], hasNewGap = gap.Last, true
-		if gap.PrecedesMembership || b.filter.FromTime != nil && end < *b.filter.FromTime {
+		if !isLoss || b.filter.FromTime != nil && end < *b.filter.FromTime {
 			b.passed[gap.Sender] = RecordChecksum{Sequence: gap.Last}
 		} else {
 			lost[gap.Sender] = gap.Last

@@ -13,8 +13,15 @@ type Gap struct {
 	// Epoch is the one within which, or at whose end, the gap lies.
 	Epoch uint64
 	// PrecedesMembership marks the sequences up to an earlier floor, of a member that the epoch after Epoch adds.
-	// They are skipped in case the restore undid an earlier membership. That recovery's other gaps have reported the loss.
+	// They are skipped in case the restore undid an earlier membership.
 	PrecedesMembership bool
+}
+
+// IsLossFor reports whether a reader that passes g must be told that it may have missed bulletins. position is the last
+// sequence of Sender that it has read, or 0. A reader of all senders has learned of the loss before a membership
+// from the other gaps of the recovery, unless its position proves that Sender has issued a sequence in g.
+func (g Gap) IsLossFor(selectsSenderByName bool, position uint64) bool {
+	return !g.PrecedesMembership || selectsSenderByName || g.First <= position && position < g.Last
 }
 
 // ListLosses returns the losses of epoch that the adopted epochs of f declare, in the order of CompareLosses. They may overlap.

@@ -90,8 +90,9 @@ func (s *Server) planExport(ctx context.Context, query *parameters) (*exportPlan
 			return nil, toStorageProblem(fmt.Errorf("prove_complete needs all bulletins between the enclosing checkpoints: %w", err))
 		}
 	}
-	gaps := slices.DeleteFunc(s.history.SelectGaps(store.Filter{Range: plan.common.TimeRange}), func(gap *history.Gap) bool {
-		return gap.Epoch >= roster.Epoch || !senders[gap.SenderIndex] || intersectRanges(bounds, gap.First, gap.Last).GetCount() == 0
+	gaps := slices.DeleteFunc(s.history.ListGaps(), func(gap *history.Gap) bool {
+		return gap.Epoch >= roster.Epoch || !senders[gap.SenderIndex] || intersectRanges(bounds, gap.First, gap.Last).GetCount() == 0 ||
+			!gap.IsLossFor(query.readText("sender") != "", 0) || !gap.MayMatch(store.Filter{Range: plan.common.TimeRange})
 	})
 	if hasSequenceBound && len(gaps) > 0 && plan.countBulletins() == 0 {
 		return nil, toStorageProblem(gaps[0])

@@ -79,7 +79,7 @@ func (p *exportPlan) checkGaps() error {
 func (p *exportPlan) listGapsIn(ranges []evidence.SequenceRange) (gaps []*history.Gap) {
 	for _, part := range p.parts {
 		for _, gap := range part.ListGaps() {
-			if !gap.PrecedesMembership && intersectRanges(ranges[gap.SenderIndex], gap.First, gap.Last).GetCount() > 0 {
+			if gap.IsLossFor(false, 0) && intersectRanges(ranges[gap.SenderIndex], gap.First, gap.Last).GetCount() > 0 {
 				gaps = append(gaps, gap)
 			}
 		}

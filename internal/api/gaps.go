@@ -8,13 +8,11 @@ import (
 	"github.com/hillcrest-clearing/quorate/internal/history"
 )
 
-// listLostSequences returns the last sequence of each sender's last gap that may have had bulletins.
+// listLostSequences returns the last sequence of each sender's last gap.
 func listLostSequences(gaps []*history.Gap) client.Sequences {
 	lost := client.Sequences{}
 	for _, gap := range gaps {
-		if !gap.PrecedesMembership {
-			lost[gap.Sender] = max(lost[gap.Sender], gap.Last)
-		}
+		lost[gap.Sender] = max(lost[gap.Sender], gap.Last)
 	}
 	return lost
 }
@@ -22,16 +20,16 @@ func listLostSequences(gaps []*history.Gap) client.Sequences {
 // updateGaps sets writer.gaps to those that stream has passed. It returns false instead if a follower cannot confirm
 // a new loss, and the stream must not advance: the follower may have missed the rollback of the recovery that declared it.
 func (s *Server) updateGaps(ctx context.Context, stream *history.Stream, writer *streamWriter) bool {
-	gaps := stream.ListPassedGaps()
+	gaps, unissued := stream.ListPassedGaps()
 	if s.follower != nil && !maps.Equal(listLostSequences(gaps), listLostSequences(writer.gaps)) {
 		ctx, cancel := context.WithTimeout(ctx, positionCheckTimeout)
 		defer cancel()
 		if _, err := s.getCompleteThrough(ctx, true); err != nil {
 			return false
 		}
-		gaps = stream.ListPassedGaps()
+		gaps, unissued = stream.ListPassedGaps()
 	}
-	writer.gaps = gaps
+	writer.gaps, writer.unissued = gaps, unissued
 	return true
 }
 

@@ -24,6 +24,8 @@ type lineFormat struct {
 type lineKey struct {
 	lineFormat
 	start store.Cursor
+	// revision is the stream's before the read. A recovery thus makes the lines of the bulletins that it gives up unreachable.
+	revision uint64
 }
 
 // lineEntry holds the lines of the records between its key's start and end. It is immutable.

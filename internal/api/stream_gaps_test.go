@@ -106,20 +106,67 @@ func TestStreamReportsEachGapBetweenTheRecordsAroundIt(t *testing.T) {
 	expectEqual(t, "record count of a search", len(requireValue(f.client.GetPage(t.Context(), client.Query{}, ""))(t).Records), 3)
 }
 
-func TestMemberThatJoinsAfterARecoveryCausesNoLoss(t *testing.T) {
+func TestStreamHasNoCachedLineOfALostBulletin(t *testing.T) {
+	f := newFixture(t)
+	f.deliverTexts(0, "", "kept")
+	retained := slices.Clone(f.heads)
+	f.deliverTexts(0, "", "lost")
+	f.startServer().openStream("from=now").readProgress() // A single stream caches nothing.
+	subscription := f.openSubscription(client.SubscribeOptions{})
+	for _, expected := range []string{"kept", "lost"} {
+		expectEqual(t, "record before the recovery", requireValue(readNextBody(subscription))(t), expected)
+	}
+	first, floor := testroster.Epoch{Group: f.group, File: f.group.NewRosterFile()}, evidence.ComputeSequenceLimit(startTime)
+	next := first.Recover(evidence.Recovery{SequenceFloor: floor}, retained, f.now)
+	requireNoError(t, f.history.AddEpochs(next.File))
+	t.Cleanup(func() { f.history.GetLastPart().Store.Close() })
+
+	subscription = f.openSubscription(client.SubscribeOptions{})
+	expectEqual(t, "record after the recovery", requireValue(readNextBody(subscription))(t), "kept")
+	if body, err := readNextBody(subscription); !errors.Is(err, client.ErrSequenceGap) {
+		t.Errorf("the stream has %q and the error %v, expected a loss", body, err)
+	}
+}
+
+// startFixtureWithLateMember returns a node whose group has added elm after a recovery. position is after the recovery's gaps.
+func startFixtureWithLateMember(t *testing.T) (f *fixture, position client.Position, recoveredAt evidence.Time) {
+	t.Helper()
 	f, floor := newFixture(t), evidence.ComputeSequenceLimit(startTime)
 	first := testroster.Epoch{Group: f.group, File: f.group.NewRosterFile()}
 	second := first.Recover(evidence.Recovery{SequenceFloor: floor}, f.heads, f.now)
 	f.enterEpoch(second)
-	position, recoveredAt := client.Position{After: client.Sequences{}}, f.now
+	position, recoveredAt = client.Position{After: client.Sequences{}}, f.now
 	for _, member := range second.Members {
 		position.After[member.Name] = floor
 	}
 	f.enterEpoch(second.Adopt(second.NewSuccessor([]string{"node-3"}, []string{"elm"}), f.heads, f.now))
 	f.deliverTexts(3, "", "first of elm")
-	subscription := f.startServer().openSubscription(client.SubscribeOptions{Position: position})
-	expectEqual(t, "record", requireValue(readNextBody(subscription))(t), "first of elm")
+	return f.startServer(), position, recoveredAt
+}
+
+func TestMemberThatJoinsAfterARecoveryCausesNoLoss(t *testing.T) {
+	f, position, recoveredAt := startFixtureWithLateMember(t)
+	for _, options := range []client.SubscribeOptions{{Position: position}, {Sender: "elm", FromTime: &recoveredAt}} {
+		expectEqual(t, "record", requireValue(readNextBody(f.openSubscription(options)))(t), "first of elm")
+	}
 	f.expectLostInSearch("from_time="+recoveredAt.String(), "")
+	f.expectLostInSearch("sender=elm&from_time="+recoveredAt.String(), "")
+}
+
+// The recovery may have undone an earlier membership of elm.
+func TestGapBeforeAMembershipIsALossForReadersOfThatSender(t *testing.T) {
+	f, position, _ := startFixtureWithLateMember(t)
+	expected := fmt.Sprint("elm:", position.After["node-0"])
+	position.After["elm"] = 1
+	for _, options := range []client.SubscribeOptions{{Position: position}, {Sender: "elm"}, {Sender: "elm", FromTime: new(startTime)}} {
+		_, err := readNextBody(f.openSubscription(options))
+		expectLoss(t, err, expected)
+	}
+	for _, query := range []string{"sender=elm", "sender=elm&id=halt", "sender=elm&order=time&to_time=" + startTime.String()} {
+		f.expectLostInSearch(query, expected)
+	}
+	header := f.sendRequest("GET /v1/export?sender=elm", "").requireStatus(200).header
+	expectEqual(t, "lost sequences of the export", header.Get(client.LostHeader), expected)
 }
 
 func TestExportSpansTheDeclaredGaps(t *testing.T) {

@@ -35,8 +35,8 @@ type streamWriter struct {
 	controller *http.ResponseController
 	cache      *lineCache
 	lineFormat
-	// gaps are those that each progress line reports.
-	gaps []*history.Gap
+	// gaps are those that each progress line reports as lost, and unissued those that it reports as passed.
+	gaps, unissued []*history.Gap
 	// err is the first write error. Later writes do nothing.
 	err error
 }
@@ -59,8 +59,8 @@ func (w *streamWriter) writeProgress(cursor string, isLive bool, passedRecords m
 	line = append(line, `"progress":{"cursor":"`+cursor...)
 	line = strconv.AppendBool(append(line, `","live":`...), isLive)
 	passed := maps.Collect(maps.All(passedRecords))
-	for _, gap := range w.gaps {
-		if gap.PrecedesMembership && passed[gap.Sender].Sequence < gap.Last {
+	for _, gap := range w.unissued {
+		if passed[gap.Sender].Sequence < gap.Last {
 			passed[gap.Sender] = client.RecordChecksum{Sequence: gap.Last}
 		}
 	}
@@ -77,7 +77,7 @@ func (w *streamWriter) writeProgress(cursor string, isLive bool, passedRecords m
 
 // copyRecords writes the next records of stream, if it has any. It returns the store's error.
 func (w *streamWriter) copyRecords(ctx context.Context, stream *history.Stream) (err error) {
-	lines, key := linesPool.Get().(*[]byte), lineKey{w.lineFormat, stream.GetCursor()}
+	lines, key := linesPool.Get().(*[]byte), lineKey{w.lineFormat, stream.GetCursor(), stream.GetRevision()}
 	var end store.Cursor
 	if *lines, end = w.cache.appendLines((*lines)[:0], key, streamChunkSize); end != key.start {
 		stream.Seek(end)

@@ -130,7 +130,7 @@ func TestDeliveredChainThatTheClosingContradictsIsNotServed(t *testing.T) {
 	for _, endIndex := range []int{0, 2} {
 		f := newForkFixture(t)
 		f.closeEpoch(t, store.Write{Deliveries: slices.Concat(f.opening, f.halt)}, f.resumed[endIndex])
-		f.checkIDs(t)
+		f.checkReadsFail(t)
 		if _, err := f.GetRecord(0, 1); !errors.Is(err, store.ErrDamaged) || f.HasClosedEpochs() || f.HasOwnClosedChains() {
 			t.Errorf("error is %v, expected ErrDamaged and an incomplete history", err)
 		}

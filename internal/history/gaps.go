@@ -60,16 +60,25 @@ func findGap(gaps []*Gap, sender int, sequence uint64) *Gap {
 	return nil
 }
 
-// SelectGaps returns the gaps that may have had a bulletin that filter selects. Their ids and topics are unknown.
+// SelectGaps returns the gaps that are a loss for a read with filter. The ids and topics in a gap are unknown.
 func (h *History) SelectGaps(filter store.Filter) []*Gap {
-	return slices.DeleteFunc(h.ListGaps(), func(gap *Gap) bool {
-		return gap.PrecedesMembership || filter.Sender != nil && *filter.Sender != gap.SenderIndex ||
-			filter.Range != nil && !gap.mayOverlap(*filter.Range)
-	})
+	return slices.DeleteFunc(h.ListGaps(), func(gap *Gap) bool { return !gap.IsLossFor(filter.Sender != nil, 0) || !gap.MayMatch(filter) })
+}
+
+// MayMatch reports whether filter may select a bulletin in g.
+func (g *Gap) MayMatch(filter store.Filter) bool {
+	return (filter.Sender == nil || *filter.Sender == g.SenderIndex) && (filter.Range == nil || g.mayOverlap(*filter.Range))
 }
 
 // mayOverlap reports whether the interval of a bulletin in g may overlap period. Its voters held it before the closing expired.
 func (g *Gap) mayOverlap(period evidence.Interval) bool {
+	if g.PrecedesMembership { // Its bulletins are of an epoch that a recovery has undone, the last one at the latest.
+		recovery := g.part.File
+		for !recovery.Roster.IsRecovery() {
+			recovery = recovery.Predecessor
+		}
+		return period.Earliest <= recovery.PreviousClosing.Certificate.Expiry.Add(recovery.Roster.Limits.MaxReadingWidth)
+	}
 	latest := g.part.end.Load().closing.Certificate.Expiry.Add(g.part.File.Roster.Limits.MaxReadingWidth)
 	return period.Earliest <= latest && g.computeEarliest() <= period.Latest
 }

@@ -207,8 +207,10 @@ func TestStreamOfAllSendersDoesNotPassADeniedLink(t *testing.T) {
 	part.StopWaiting([]int{0})
 	requireValue(part.DeliverLinks(nil))
 	for expectedCount, filter := range map[int]store.Filter{0: {}, 4: {Sender: new(1)}} {
-		recordCount := 0
-		_, err := requireValue(f.NewStream(store.StreamOptions{Filter: filter})).VisitRecords(func(store.StoredRecord) { recordCount++ })
+		recordCount, stream, err := 0, requireValue(f.NewStream(store.StreamOptions{Filter: filter})), error(nil)
+		for isAtEnd := false; !isAtEnd && err == nil; {
+			isAtEnd, err = stream.VisitRecords(func(store.StoredRecord) { recordCount++ })
+		}
 		if recordCount != expectedCount {
 			t.Errorf("the stream has %d records with the error %v, expected %d", recordCount, err, expectedCount)
 		}

@@ -37,9 +37,12 @@ type Part struct {
 	// held has the proven links that wait for earlier ones of other senders. It is nil before listChains.
 	held      *linkorder.Queue
 	heldMutex sync.Mutex
-	// exclusions is keyed by the name of the sender.
-	exclusions atomic.Pointer[map[string]exclusion]
-	logger     *slog.Logger
+	// verifiedHeads is nil, or the content of verifiedHeadsName. It requires progressMutex.
+	verifiedHeads []evidence.Digest
+	chainErrors   atomic.Pointer[chainErrors]
+	// revision increases after each change of end or chainErrors.
+	revision atomic.Uint64
+	logger   *slog.Logger
 }
 
 // IsClosed reports whether the group has adopted a successor of p's epoch.
@@ -95,10 +98,9 @@ func (p *Part) updateProgress() {
 	p.progressMutex.Lock()
 	defer p.progressMutex.Unlock()
 	heads, ends := p.Store.GetHeads(), p.GetRetainedHeads()
-	exclusions, hasChains := p.updateExclusions(heads), make([]bool, len(heads))
+	failures, hasChains := p.verifyChains(heads), make([]bool, len(heads))
 	for member, head := range heads {
-		isForked := exclusions[p.File.Roster.Members[member].Name].isForked
-		hasChains[member] = head.Height >= ends[member].Height && !isForked
+		hasChains[member] = head.Height >= ends[member].Height && failures[member] == nil
 	}
 	p.hasOwnChain.Store(p.self == store.NoMember || hasChains[p.self])
 	p.Store.SetFinished(!slices.Contains(hasChains, false))

@@ -44,7 +44,10 @@ func (p *Part) setEnd(adopted *evidence.RosterFile, gaps []evidence.Gap, senders
 		}
 	}
 	p.Store.SetLosses(slices.Concat(end.losses, p.listLinksBeyondClosing(end.closing)))
-	p.end.Store(end)
+	if previous := p.end.Swap(end); previous == nil || !slices.Equal(previous.heads, end.heads) {
+		p.logExclusions(end.heads)
+	}
+	p.revision.Add(1)
 }
 
 // listLinksBeyondClosing returns the links above its base that the store has beyond the heads of closing. No peer repairs those.

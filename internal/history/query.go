@@ -69,6 +69,9 @@ func (h *History) FindOwnIDs(ctx context.Context, ids []string, visit func(*evid
 		if part.self == store.NoMember {
 			continue
 		}
+		if err := part.checkChains(&part.senders[part.self]); err != nil {
+			return err
+		}
 		err := part.Store.FindOwnIDs(ctx, ids, func(record *evidence.Record) {
 			if !part.isExcluded(record) {
 				visit(record)
@@ -109,6 +112,9 @@ func (h *History) Query(ctx context.Context, query store.Query) (page store.Page
 		partQuery := store.Query{Filter: part.convertFilter(query.Filter), Limit: query.Limit - len(page.Records), PageToken: start.text}
 		if start.text = ""; isFull {
 			partQuery.Limit = 1
+		}
+		if err := part.checkChains(query.Sender); err != nil {
+			return store.Page{}, err
 		}
 		found, err := part.queryStore(ctx, partQuery)
 		if err != nil {

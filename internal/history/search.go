@@ -82,6 +82,8 @@ func (s *Search) findMatches(ctx context.Context, parts []*Part) (result remaind
 	for _, part := range parts {
 		if s.Sender != nil && part.FindMember(*s.Sender) < 0 {
 			continue
+		} else if err := part.checkChains(s.Sender); err != nil {
+			return result, err
 		}
 		isVisible := func(member int, sequence uint64) bool {
 			sender := part.senders[member]

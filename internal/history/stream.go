@@ -18,6 +18,8 @@ type Stream struct {
 	part    *Part
 	// later has the sequences to skip of the senders that part does not have.
 	later map[int]uint64
+	// startSequences has the sequences after which the subscriber has asked to start, by sender.
+	startSequences map[int]uint64
 	// hasLeftGaps is set when the stream leaves a part with gaps, and reachedGap when VisitRecords stops at one.
 	hasLeftGaps bool
 	reachedGap  *Gap
@@ -43,7 +45,7 @@ func (h *History) NewStream(options store.StreamOptions) (*Stream, error) {
 	for sender, sequence := range options.After {
 		start.later[sender] = max(start.later[sender], sequence)
 	}
-	stream := &Stream{history: h, filter: options.Filter, passedGapEnds: map[int]uint64{}}
+	stream := &Stream{history: h, filter: options.Filter, startSequences: start.later, passedGapEnds: map[int]uint64{}}
 	options = store.StreamOptions{FromNow: options.FromNow, Cursor: start.text}
 	if err := stream.openPart(parts[start.index], options, start.later); err != nil {
 		return nil, err

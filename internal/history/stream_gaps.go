@@ -9,19 +9,27 @@ func (s *Stream) HasNewGap() bool { return s.hasLeftGaps || s.reachedGap != nil 
 // MayReachGap reports whether VisitRecords may stop at a gap, so that the records of another stream cannot replace its result.
 func (s *Stream) MayReachGap() bool { return len(s.part.listInnerGaps()) > 0 }
 
-// ListPassedGaps returns the gaps that the filter may select and that precede the stream's position. Each sender's are in ascending order.
-func (s *Stream) ListPassedGaps() (gaps []*Gap) {
+// GetRevision returns a number that, with the filter and the cursor, determines the result of VisitRecords.
+// It changes once a later epoch has closed the stream's, or has declared more of its bulletins lost.
+func (s *Stream) GetRevision() uint64 { return s.part.revision.Load() }
+
+// ListPassedGaps returns the gaps that the filter may select and that precede the stream's position: those that are a loss
+// for this stream, and the others. Each sender's are in ascending order.
+func (s *Stream) ListPassedGaps() (losses, others []*Gap) {
 	if s.reachedGap != nil {
 		s.passedGapEnds[s.reachedGap.SenderIndex] = s.reachedGap.Last
 	}
 	s.hasLeftGaps, s.reachedGap = false, nil
 	for _, gap := range s.history.ListGaps() {
-		if s.hasPassedGap(gap) && (s.filter.Sender == nil || *s.filter.Sender == gap.SenderIndex) &&
-			(s.filter.Range == nil || gap.mayOverlap(*s.filter.Range)) {
-			gaps = append(gaps, gap)
+		switch {
+		case !s.hasPassedGap(gap) || !gap.MayMatch(s.filter):
+		case gap.IsLossFor(s.filter.Sender != nil, s.startSequences[gap.SenderIndex]):
+			losses = append(losses, gap)
+		default:
+			others = append(others, gap)
 		}
 	}
-	return gaps
+	return losses, others
 }
 
 func (s *Stream) hasPassedGap(gap *Gap) bool {
@@ -30,6 +38,9 @@ func (s *Stream) hasPassedGap(gap *Gap) bool {
 
 // VisitRecords is that of a store, without the excluded records. It stops before a record that follows a new gap.
 func (s *Stream) VisitRecords(visit func(store.StoredRecord)) (isAtEnd bool, err error) {
+	if err := s.part.checkChains(s.filter.Sender); err != nil {
+		return false, err
+	}
 	position, innerGaps := s.GetCursor(), s.part.listInnerGaps()
 	s.reachedGap = nil
 	isAtEnd, err = s.Stream.VisitRecords(func(record store.StoredRecord) {
