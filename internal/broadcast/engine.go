@@ -78,6 +78,8 @@ type Engine struct {
 	tickCount  int
 	// writtenAt is when the write in progress started, or local.Never. syncTime and verifyTime are recent means.
 	writtenAt, syncTime, verifyTime time.Duration
+	// pendingChains is nil, or the next result of TakeStoredChains.
+	pendingChains *Chains
 }
 
 // NewEngine starts a member from the heads and locks on its disk, which may be old or empty.

@@ -22,7 +22,7 @@ func (e *Engine) Seal() {
 	e.roles.poll.Reset()
 }
 
-// FetchHeads has the links up to heights, which are those of peer's heads in GetChain, fetched from peer.
+// FetchHeads has the links up to heights, which are those of peer's Chains.Heads, fetched from peer.
 func (e *Engine) FetchHeads(now Now, peer int, heights []uint64) {
 	claim := catchup.Claim{Heights: heights, IsDelivered: e.roles.member.Roster.IsTwoPhase(), IsSealed: true}
 	e.applyInput(now, func() { e.roles.fetcher.RecordClaim(peer, claim) })
@@ -31,16 +31,37 @@ func (e *Engine) FetchHeads(now Now, peer int, heights []uint64) {
 // NeedsRecovery reports whether the member has merged the backups of a restored group, which must close the epoch.
 func (v View) NeedsRecovery() bool { return v.roles.rejoin.NeedsRecovery() }
 
-// HasStoredChains reports whether the member has rejoined or NeedsRecovery, and has the links of GetChain on disk.
-func (v View) HasStoredChains() bool {
-	return (v.IsRejoined() || v.NeedsRecovery()) && v.GetUnsyncedBytes() == 0
+// Chains has, by sender, the last link that no other can replace, and the locks above it.
+type Chains struct {
+	Heads []evidence.Head
+	Locks [][]evidence.Delivery
+	// isStored is true once the disk has them, or a later state.
+	isStored bool
 }
 
-// GetChain returns the last link of sender that no other can replace, and a copy of the locks above it.
-func (v View) GetChain(sender int) (head evidence.Head, locks []evidence.Delivery) {
-	state := v.roles.state
-	if !v.roles.member.Roster.IsTwoPhase() {
-		return state.GetHead(sender), nil
+// TakeStoredChains returns the state at an earlier call, once that is on disk, and otherwise nil. That call followed the previous
+// result, and the member had rejoined or NeedsRecovery. It waits for no idle disk, since a faulty sender can keep a write pending.
+func (e *Engine) TakeStoredChains() (stored *Chains) {
+	if !e.IsRejoined() && !e.NeedsRecovery() {
+		return nil
+	} else if e.pendingChains == nil {
+		chains := e.copyChains()
+		e.pendingChains = chains
+		e.roles.writes.RunAfterSync(func() { chains.isStored = true })
 	}
-	return state.GetDeliveredHead(sender), slices.Clone(state.GetCertified(sender))
+	if e.pendingChains.isStored {
+		stored, e.pendingChains = e.pendingChains, nil
+	}
+	return stored
+}
+
+func (v View) copyChains() *Chains {
+	state, memberCount := v.roles.state, v.roles.member.Roster.GetMemberCount()
+	chains := &Chains{Heads: make([]evidence.Head, memberCount), Locks: make([][]evidence.Delivery, memberCount)}
+	for sender := range memberCount {
+		if chains.Heads[sender] = state.GetHead(sender); v.roles.member.Roster.IsTwoPhase() {
+			chains.Heads[sender], chains.Locks[sender] = state.GetDeliveredHead(sender), slices.Clone(state.GetCertified(sender))
+		}
+	}
+	return chains
 }

@@ -29,6 +29,12 @@ type senderLocks struct {
 	proposed Chain
 	// isRequested is true once the ballot's proposer has been asked for that.
 	isRequested bool
+	// suppliedBallots has, by peer, the last ballot in which it got proposed regardless of its rate.
+	suppliedBallots map[int]evidence.Time
+	// The disk has each lock that the engine has taken from a LockReply after pendingSyncCount further calls of updateChains.
+	// It has awaitedHead, unless that is outranked, after awaitedSyncCount calls. Later replies do not raise that count.
+	pendingSyncCount, awaitedSyncCount int
+	awaitedHead                        evidence.Position
 	// stored is that of the seal.
 	stored storedLocks
 	forkState
@@ -39,7 +45,7 @@ func (c *Closer) updateChains(chains []Chain) {
 	if c.senders == nil {
 		for _, sealed := range chains {
 			c.senders = append(c.senders, senderLocks{
-				Chain: sealed, sealed: sealed.stripLocks(), sealedHeight: sealed.getTip().Height,
+				Chain: sealed, sealed: sealed.stripLocks(), sealedHeight: sealed.getTip().Height, suppliedBallots: map[int]evidence.Time{},
 				stored: sealed.stored, forkState: forkState{isForked: len(sealed.stored.rivals) > 0},
 			})
 		}
@@ -49,6 +55,7 @@ func (c *Closer) updateChains(chains []Chain) {
 	c.isEngineSynced = true
 	for sender, stored := range chains {
 		own := &c.senders[sender]
+		own.pendingSyncCount, own.awaitedSyncCount = max(own.pendingSyncCount-1, 0), max(own.awaitedSyncCount-1, 0)
 		if stored.Head.Height <= own.Head.Height {
 			// A later engine can start from a damaged disk.
 			c.isEngineSynced = c.isEngineSynced && stored.hasPosition(own.Head.Position)
@@ -105,14 +112,17 @@ func (c *Closer) requestMissingTips() {
 	}
 }
 
+// supplyLocks gives each voter one copy of each chain that this member has proposed, whatever the voter has requested before.
 func (c *Closer) supplyLocks(member int, request *LockRequest) {
 	own, rate := &c.senders[request.Sender], &c.peers[member].lockRate
-	locks := own.Locks
+	locks, isFirstCopy := own.Locks, false
 	if own.proposed.hasDigest(request.Digest) {
-		locks = own.proposed.Locks
+		locks, isFirstCopy = own.proposed.Locks, c.ballot.hasProposed && own.suppliedBallots[member] != c.ballot.expiry
 	}
-	if len(locks) == 0 || rate.GetDebt(c.now.Counter) > lockBurst {
+	if len(locks) == 0 || !isFirstCopy && rate.GetDebt(c.now.Counter) > lockBurst {
 		return
+	} else if isFirstCopy {
+		own.suppliedBallots[member] = c.ballot.expiry
 	}
 	var size int64
 	for _, lock := range locks {
@@ -129,7 +139,8 @@ func (c *Closer) mergeLocks(peer *peerState, reply *LockReply) {
 	if len(supplied.Locks) == 0 {
 		return
 	}
-	if c.isEngineSynced = false; own.sealed.isForkedBy(c.Roster, supplied) {
+	// The next chains of the engine can precede this reply.
+	if own.pendingSyncCount = 2; own.sealed.isForkedBy(c.Roster, supplied) {
 		own.isForked = true
 	} else {
 		_, keptHeight := own.sealed.mergeChain(c.Roster, supplied)
@@ -154,6 +165,14 @@ func (s *senderLocks) findChain(head evidence.Position) (found Chain, isFound bo
 	return s.proposed, head.Height > s.Head.Height && s.proposed.hasPosition(s.Head.Position) && s.proposed.hasPosition(head)
 }
 
+// isHeadSynced reports whether the engine has stored head, which this member holds. A rejoin of another member then restores it.
+func (s *senderLocks) isHeadSynced(head evidence.Position) bool {
+	if s.awaitedHead != head {
+		s.awaitedHead, s.awaitedSyncCount = head, s.pendingSyncCount
+	}
+	return s.awaitedSyncCount == 0
+}
+
 // acceptsHeads reports whether this member holds each of the heads that proposer offers, and each covers the
 // remaining locks of its seal. It requests those that it lacks.
 func (c *Closer) acceptsHeads(proposer int, heads []evidence.Position) bool {
@@ -166,6 +185,7 @@ func (c *Closer) acceptsHeads(proposer int, heads []evidence.Position) bool {
 			own.isRequested = true
 			c.sendMessage(proposer, &LockRequest{Tip: Tip{Sender: sender, Digest: head.Digest}})
 		}
+		isAccepted = isHeld && own.isHeadSynced(head) && isAccepted
 		isAccepted = isHeld && c.coversLocks(proposer, sender, own.sealed, own.sealedHeight, held, head) && isAccepted
 		for _, rival := range own.stored.rivals {
 			isAccepted = isHeld && c.coversLocks(proposer, sender, rival, rival.getTip().Height, held, head) && isAccepted

@@ -267,3 +267,56 @@ func TestOutrankedLocksOfTheSealLeaveTheMemory(t *testing.T) {
 	}
 	runtime.KeepAlive(holder)
 }
+
+// Member 3 shows the voter a certificate of a higher round before every tick.
+func TestUnrequestedLocksDelayNoPrepareVote(t *testing.T) {
+	s := newSimulation(t, 0, 4, 0)
+	voter, ballot := s.processes[1], startTime.Add(s.epoch.Limits.BlockLifetime)
+	s.now = s.epoch.Limits.BlockLifetime / 16
+	voter.Step(s.getNow(), 2, &Answer{Report: &Report{Successor: s.successors[0]}})
+	voter.Tick(s.getNow(), s.listChains(nil))
+	terms := &evidence.ClosingTerms{Successor: s.successors[0].Roster.GetDigest(), Heads: make([]evidence.Position, 4)}
+	terms.Heads[0] = getLockTip(s.links[:2])
+	voter.Step(s.getNow(), 0, &Status{Ballot: ballot, Ticket: s.processes[0].Lottery.DrawTicket(computeTerm(ballot))})
+	voter.Step(s.getNow(), 2, &Status{Ballot: ballot})
+	voter.Step(s.getNow(), 0, &Proposal{Ballot: ballot, Report: Report{Successor: s.successors[0], Terms: terms}})
+	voter.Step(s.getNow(), 0, &LockReply{Locks: s.links[:2]})
+	for tickCount := range 2 {
+		if voter.ballot.prepared != nil {
+			t.Fatalf("the member has prepared after %d ticks, expected a state of its engine that follows the reply", tickCount)
+		}
+		voter.Step(s.getNow(), 3, &LockReply{Locks: repeatEcho(s.epoch.Group, s.links[:2], evidence.Time(maxHeight+tickCount))})
+		voter.Tick(s.getNow(), s.listChains(s.links[:2]))
+	}
+	if voter.ballot.prepared == nil {
+		t.Error("the member has not prepared, expected that only the locks of the proposal wait for the disk")
+	}
+}
+
+func TestVoterGetsTheProposedChainAfterItHasUsedItsRate(t *testing.T) {
+	s := newSimulation(t, 0, 4, 0)
+	proposer, ballot := s.processes[0], startTime.Add(s.epoch.Limits.BlockLifetime)
+	request := &LockRequest{Tip: Tip{Digest: getLockTip(s.links).Digest}}
+	countReplies := func() (count int) {
+		for _, outgoing := range proposer.TakeOutput().Messages {
+			if _, isReply := outgoing.Message.(*LockReply); isReply {
+				count++
+			}
+		}
+		return count
+	}
+	proposer.Step(Now{}, 2, &Answer{Report: &Report{Successor: s.successors[0]}})
+	s.now = tickInterval
+	proposer.Tick(s.getNow(), s.listChains(s.links))
+	s.now = s.epoch.Limits.BlockLifetime / 16
+	proposer.peers[1].lockRate.Charge(s.now, time.Hour)
+	for _, voter := range []int{1, 2} {
+		proposer.Step(s.getNow(), voter, &Status{Ballot: ballot})
+	}
+	for range 3 {
+		proposer.Step(s.getNow(), 1, request)
+	}
+	if count := countReplies(); !proposer.ballot.hasProposed || count != 1 {
+		t.Errorf("the voter gets %d copies of the chain, proposed: %t, expected 1 and true", count, proposer.ballot.hasProposed)
+	}
+}

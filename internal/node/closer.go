@@ -228,10 +228,11 @@ func (d *closerDriver) runTick() (isStored bool) {
 		var chains []epoch.Chain
 		var needsRecovery bool
 		d.node.driver.inspectEngine(func(engine *broadcast.Engine) {
-			if needsRecovery = engine.NeedsRecovery(); d.node.driver.isSealed.Load() && engine.HasStoredChains() {
-				for sender := range d.node.roster.Members {
-					head, locks := engine.GetChain(sender)
-					chains = append(chains, epoch.Chain{Head: head, Locks: locks})
+			if needsRecovery = engine.NeedsRecovery(); !d.node.driver.isSealed.Load() {
+				return
+			} else if stored := engine.TakeStoredChains(); stored != nil {
+				for sender, head := range stored.Heads {
+					chains = append(chains, epoch.Chain{Head: head, Locks: stored.Locks[sender]})
 				}
 			}
 		})
