@@ -6,7 +6,6 @@ import (
 	"net/http"
 
 	"github.com/hillcrest-clearing/quorate/client"
-	"github.com/hillcrest-clearing/quorate/internal/epoch"
 	"github.com/hillcrest-clearing/quorate/internal/reconfig"
 	"github.com/hillcrest-clearing/quorate/internal/version"
 )
@@ -16,7 +15,8 @@ func (s *Server) handleGetUpgrade(response http.ResponseWriter, request *http.Re
 	reports := backend.CollectUpgradeReports(request.Context())
 	roster, state := reports.Roster, backend.GetStatus()
 	status := client.UpgradeStatus{
-		Protocol: state.Protocol, RequiredCount: epoch.ComputeUpgradeThreshold(roster), Member: roster.Members[backend.GetSelf()].Name,
+		Protocol: state.Protocol, RequiredCount: reconfig.ComputeRequiredConsentCount(roster),
+		Member: roster.Members[backend.GetSelf()].Name,
 	}
 	if err := state.Staged.Err; err != nil {
 		status.StagedError = err.Error()

@@ -13,6 +13,7 @@ import (
 	"github.com/hillcrest-clearing/quorate/internal/epoch"
 	"github.com/hillcrest-clearing/quorate/internal/keyfile"
 	"github.com/hillcrest-clearing/quorate/internal/timesource"
+	"github.com/hillcrest-clearing/quorate/internal/version"
 )
 
 // hostReportEpoch in a request for a successor asks for a hostReport instead.
@@ -29,18 +30,27 @@ type hostReport struct {
 	hasStorage, hasReading bool
 	// reading is what the time source claims for an instant between the request and the answer.
 	reading evidence.Interval
+	// protocol is that of the host's binary.
+	protocol uint64
 }
 
-// encode returns: signature [64] | has storage u8 | has reading u8 | reading.
+// encode returns: signature [64] | has storage u8 | has reading u8 | reading | unless it is evidence.DefaultProtocol: protocol u64.
 func (r *hostReport) encode() []byte {
 	buffer := slices.Clone(r.signature[:])
-	return evidence.AppendInterval(codec.AppendBool(codec.AppendBool(buffer, r.hasStorage), r.hasReading), r.reading)
+	buffer = evidence.AppendInterval(codec.AppendBool(codec.AppendBool(buffer, r.hasStorage), r.hasReading), r.reading)
+	if r.protocol != evidence.DefaultProtocol {
+		buffer = codec.AppendUint64(buffer, r.protocol)
+	}
+	return buffer
 }
 
 func parseHostReport(data []byte) (report hostReport, err error) {
 	reader := codec.NewReader(data)
 	reader.ReadInto(report.signature[:])
 	report.hasStorage, report.hasReading, report.reading = reader.ReadBool(), reader.ReadBool(), evidence.ReadInterval(reader)
+	if report.protocol = evidence.DefaultProtocol; len(reader.GetRemaining()) > 0 {
+		report.protocol = reader.ReadUint64()
+	}
 	return report, reader.Finish()
 }
 
@@ -94,7 +104,7 @@ func (n *Node) readSource() (evidence.Interval, error) {
 }
 
 func (n *Node) buildHostReport() (report hostReport) {
-	if n.settings.IsIdle {
+	if report.protocol = version.GetProtocol(); n.settings.IsIdle {
 		report.hasStorage = n.store.GetStats().WriteError == nil
 		if reading, err := n.readSource(); err == nil {
 			report.hasReading, report.reading = true, reading

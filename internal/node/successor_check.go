@@ -274,6 +274,11 @@ func (s *successorSurvey) assessKeyStatement(
 	return member, isValid
 }
 
+// isContributing reports whether a member in state would vote and give time in the next epoch.
+func isContributing(state transport.ServiceState) bool {
+	return state.IsVoting() && state != transport.StateSourceFailed
+}
+
 // assessStayingMember takes the member's index in the current roster.
 func (s *successorSurvey) assessStayingMember(index int) successorMember {
 	peer, verdict := s.peers[index], s.time.Sources[index].Verdict
@@ -283,7 +288,7 @@ func (s *successorSurvey) assessStayingMember(index int) successorMember {
 	switch {
 	case !peer.Reachable:
 		member.absence = member.name
-	case !peer.ServiceState.IsVoting() || peer.ServiceState == transport.StateSourceFailed:
+	case !isContributing(peer.ServiceState):
 		member.fault = peer.ServiceState.String()
 	case verdict.IsFaulty():
 		member.fault = "the verdict on its time source is " + string(verdict)
@@ -301,7 +306,9 @@ func (s *successorSurvey) assessStayingMember(index int) successorMember {
 
 func (s *successorSurvey) findHostFault(report *hostReport) string {
 	now, hasTime := s.node.timekeeper.GetInterval()
-	switch {
+	switch expected := s.successor.Roster.GetProtocol(); {
+	case report.protocol != expected:
+		return fmt.Sprintf("its binary speaks protocol %d, expected %d", report.protocol, expected)
 	case !report.hasStorage:
 		return transport.StateStorageUnavailable.String()
 	case !report.hasReading:

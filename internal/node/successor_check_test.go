@@ -10,6 +10,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/hillcrest-clearing/quorate/evidence"
 	"github.com/hillcrest-clearing/quorate/internal/localcluster"
 	"github.com/hillcrest-clearing/quorate/internal/nodeerror"
 	"github.com/hillcrest-clearing/quorate/internal/testkit/testroster"
@@ -78,5 +79,18 @@ func TestSuccessorCheckCountsAMemberThatStopsDuringAProbe(t *testing.T) {
 				t.Errorf("error is %v, expected the refusal of a successor with two absent members", err)
 			}
 		})
+	}
+}
+
+func TestNewHostOfAnotherProtocolCannotVote(t *testing.T) {
+	t.Parallel()
+	survey := successorSurvey{node: startCluster(t, 1).hosts[0].Node, successor: testroster.NewFirstEpoch(4).File}
+	for protocol, expected := range map[uint64]string{
+		evidence.DefaultProtocol: "storage_unavailable", evidence.DefaultProtocol + 1: "its binary speaks protocol 6, expected 5",
+	} {
+		report, err := parseHostReport((&hostReport{protocol: protocol}).encode())
+		if fault := survey.findHostFault(&report); err != nil || fault != expected {
+			t.Errorf("a host of protocol %d has the fault %q and the error %v, expected %q", protocol, fault, err, expected)
+		}
 	}
 }

@@ -17,11 +17,14 @@ func (s *Service) WaitForUpgrade(ctx context.Context) error {
 	})
 }
 
-// buildUpgradeReport consents only while the member votes, so that the threshold counts the margin of the upgraded group.
+// buildUpgradeReport consents only while the member votes and gives time, so that the threshold counts the margin of the upgraded group.
 func (n *Node) buildUpgradeReport() reconfig.UpgradeReport {
-	health := n.GetHealth()
 	report := reconfig.NewUpgradeReport(n.service.staged.GetState())
-	if report.IsUsable && health.CaughtUp && health.HasStorage && health.HasTime && !n.settings.IsIdle {
+	if !report.IsUsable || n.settings.IsIdle {
+		return report
+	}
+	if status := n.timekeeper.GetStatus(); status.SourceError == nil &&
+		isContributing(ComputeServiceState(n.GetHealth(), n.getStorageState(), &status, n.self)) {
 		report.Consent = new(n.settings.NodeKey.Sign(epoch.BuildUpgradeMessage(n.roster, report.Protocol)))
 	}
 	return report

@@ -88,6 +88,11 @@ func CollectUpgradeReports(roster *evidence.Roster, fetchAnswer func(member int)
 	return reports
 }
 
+// ComputeRequiredConsentCount returns how many members must consent to an upgrade. Its epoch needs n-f for trusted time.
+func ComputeRequiredConsentCount(roster *evidence.Roster) int {
+	return max(epoch.ComputeUpgradeThreshold(roster), roster.GetMemberCount()-roster.GetFaultBound())
+}
+
 // SelectStatements returns the argument of epoch.Closer.ProposeUpgrade, or an error if too few members consent to protocol.
 func (r UpgradeReports) SelectStatements(protocol uint64) (statements []epoch.Statement, err error) {
 	for member, report := range r.Members {
@@ -95,10 +100,9 @@ func (r UpgradeReports) SelectStatements(protocol uint64) (statements []epoch.St
 			statements = append(statements, epoch.Statement{Member: member, Signature: *report.Consent})
 		}
 	}
-	threshold := epoch.ComputeUpgradeThreshold(r.Roster)
-	if len(statements) < threshold {
-		return nil, fmt.Errorf("%d voting members have staged a usable binary of protocol %d, expected at least %d of %d: "+
-			"`quorate upgrade status` lists them", len(statements), protocol, threshold, len(r.Members))
+	if requiredCount := ComputeRequiredConsentCount(r.Roster); len(statements) < requiredCount {
+		return nil, fmt.Errorf("%d voting members with a working time source have staged a usable binary of protocol %d, "+
+			"expected at least %d of %d: `quorate upgrade status` lists them", len(statements), protocol, requiredCount, len(r.Members))
 	}
-	return statements[:threshold], nil
+	return statements[:epoch.ComputeUpgradeThreshold(r.Roster)], nil
 }

@@ -18,6 +18,9 @@ import (
 // refreshPeriod bounds the time until a node notices a staged program.
 const refreshPeriod = time.Second
 
+// checkLifetime is how long a passed check counts. The settings, keys and tokens that it reads can change at any time.
+const checkLifetime = 5 * time.Second
+
 // State is the result of the checks of a staged program.
 type State struct {
 	Program
@@ -26,6 +29,8 @@ type State struct {
 	Err error
 	// hasValidDigest, like errChanged, keeps the file from being read again while it stays the same.
 	hasValidDigest bool
+	// checkedAt is the end of the last check.
+	checkedAt time.Time
 }
 
 // IsUsable reports whether a program is staged, and has passed the checks.
@@ -54,7 +59,8 @@ func (m *Monitor) GetState() (state State) {
 	return state
 }
 
-// Refresh selects a program as selectProgram does, and checks it unless it has passed before.
+// Refresh selects a program as selectProgram does, and checks it unless it has passed within checkLifetime.
+// A program that is due is always checked, since the node could not return from it.
 func (m *Monitor) Refresh(ctx context.Context, groupProtocol uint64) State {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
@@ -64,8 +70,10 @@ func (m *Monitor) Refresh(ctx context.Context, groupProtocol uint64) State {
 	if previous.Path == program.Path && previous.isSameFile(program.info) {
 		state = previous
 	}
-	if program.Path != "" && !errors.Is(state.Err, errChanged) && (!state.hasValidDigest || state.Err != nil) {
+	hasPassed := state.IsUsable() && time.Since(state.checkedAt) < checkLifetime && state.Protocol != groupProtocol
+	if program.Path != "" && !errors.Is(state.Err, errChanged) && !hasPassed {
 		state.checkProgram(ctx)
+		state.checkedAt = time.Now()
 	}
 	if ctx.Err() != nil {
 		return previous
