@@ -59,7 +59,9 @@ func (c *Closer) advanceBallot() {
 	elapsed := now - c.ballot.expiry.Add(-c.Roster.Limits.BlockLifetime)
 	if c.canSign() && elapsed >= interval/8 && !c.ballot.hasRequestedTips {
 		c.ballot.hasRequestedTips = true
-		c.requestMissingTips()
+		if c.requestMissingTips(); c.isRecovering() {
+			c.computeRecovery() // It starts the fetches for the bounds of the losses.
+		}
 	}
 	if c.canSign() && elapsed >= interval/4 {
 		c.prepareProposal()
@@ -132,13 +134,10 @@ func (c *Closer) prepareProposal() {
 // buildProposal returns nil while the terms of a recovery are unknown.
 func (c *Closer) buildProposal() *Proposal {
 	proposal := &Proposal{Ballot: c.ballot.expiry, Report: *c.report}
-	if proposal.Certificate != nil {
+	if c.isRecovering() && !c.report.hasPreparedRecovery() {
+		return c.buildRecoveryProposal()
+	} else if proposal.Certificate != nil {
 		return proposal
-	}
-	if proposal.getReason() == ReasonRecovery {
-		if proposal.Successor = c.buildRecoverySuccessor(); proposal.Successor == nil {
-			return nil
-		}
 	}
 	proposal.Terms = &evidence.ClosingTerms{
 		Successor: proposal.Successor.Roster.GetDigest(), Heads: c.proposeHeads(), Pins: c.listPins(),
@@ -158,8 +157,22 @@ func (c *Closer) countParticipants() (count int) {
 // acceptsProposal is the prepare rule. A prepare certificate shows that the terms cover the sealed locks of a quorum,
 // and so every link that any member can deliver, and that honest members hold their heads.
 func (c *Closer) acceptsProposal(proposer int, proposal *Proposal) bool {
-	return proposal.Ballot == c.ballot.expiry && proposal.GetBallot() >= c.lockedBallot && (proposal.Certificate != nil ||
+	switch {
+	case proposal.Ballot != c.ballot.expiry:
+		return false
+	case c.isRecovering() && !proposal.hasPreparedRecovery():
+		return c.acceptsRecovery(proposal)
+	}
+	return proposal.GetBallot() >= c.lockedBallot && (proposal.Certificate != nil ||
 		c.acceptsSuccessor(&proposal.Report) && c.acceptsPins(proposal.Terms.Pins) && c.acceptsHeads(proposer, proposal.Terms.Heads))
+}
+
+// acceptsSuccessor is the prepare rule for the successor of a proposal without a certificate, at a member that is not recovering.
+// An upgrade would void a signed successor.
+func (c *Closer) acceptsSuccessor(proposed *Report) bool {
+	successor := proposed.Successor.Roster
+	return !successor.IsRecovery() && len(successor.Losses) == 0 &&
+		(proposed.getReason() >= c.report.getReason() || !c.provesStayingHosts(c.report))
 }
 
 func (c *Closer) commitProposal() {

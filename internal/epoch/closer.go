@@ -50,10 +50,11 @@ type Config struct {
 	// SkippedPeers are the members whose links a recovery or an upgrade gives up.
 	SkippedPeers []int
 	// ListMissingLinks returns the links of all epochs that the member lacks. If isBehind, those include all above its heads.
-	// IntersectLosses returns those that each of lists has. Only a recovery calls them.
-	// isSearching is true if that list may still shrink.
+	// They are in the order of evidence.CompareLosses, without overlaps. isSearching is true if that list may still shrink.
 	ListMissingLinks func(isBehind bool) (missing []evidence.Loss, isSearching bool)
-	IntersectLosses  func(lists ...[]evidence.Loss) []evidence.Loss
+	// FindLinkBounds returns those of a link whose certificate the member has verified. Otherwise it has the link fetched
+	// from holders, without blocking. Only a recovery calls it and ListMissingLinks.
+	FindLinkBounds func(id LinkID, holders []int) (_ LinkBounds, isFound bool)
 }
 
 // Outgoing is a message and its destination, which is never this member.
@@ -84,8 +85,10 @@ type Closer struct {
 	// report is nil until the member is sealed, and then has the highest prepare certificate that it knows.
 	report   *Report
 	sealedAt time.Duration
-	// needsRecovery is the last argument of SetRecoveryNeed.
-	needsRecovery bool
+	// needsRecovery is the last argument of SetRecoveryNeed. mayLackVotes stays true from then until the engine has rejoined.
+	needsRecovery, mayLackVotes bool
+	// lossStatements is nil, or has the f+1 that authorize this member's proposal of a recovery.
+	lossStatements []Statement
 	// senders is indexed by sender. It is nil until the member has rejoined or needs a recovery.
 	senders []senderLocks
 	// isEngineSynced is true if the disk has the heads of senders, and each lock that the engine has taken from a LockReply.
@@ -115,7 +118,9 @@ type peerState struct {
 	isTicketValid   bool
 	proposal        *Proposal
 	prepare, commit heldVote
-	lossStatement   *LossStatement
+	// lossStatement counts while the counter is below lossStatementExpiry.
+	lossStatement       *LossStatement
+	lossStatementExpiry time.Duration
 	// successor is the roster digest in the member's last report.
 	successor evidence.Digest
 	// hasReport is true if the member was sent a report since this member's last status.
@@ -135,10 +140,14 @@ func NewCloser(config Config, stored *Report, now Now) *Closer {
 			stored = &Report{Successor: successor}
 		}
 	}
-	return &Closer{
-		Config: config, now: now, random: rand.New(rand.NewChaCha8(config.Seed)), report: stored, sealedAt: now.Counter,
+	closer := &Closer{
+		Config: config, now: now, random: rand.New(rand.NewChaCha8(config.Seed)), sealedAt: now.Counter,
 		isStored: map[evidence.Digest]bool{}, peers: make([]peerState, config.Roster.GetMemberCount()),
 	}
+	if stored != nil {
+		closer.adoptReport(stored)
+	}
+	return closer
 }
 
 // GetReport returns the state that must be on disk, or nil if the member is not sealed. A new state is a new pointer.
@@ -229,7 +238,9 @@ func (c *Closer) Step(now Now, from int, message Message) {
 			c.addInventories(peer, message)
 		}
 	case *LossStatement:
-		c.addLossStatement(message)
+		if message.Member == from { // A signature does not show its age.
+			c.addLossStatement(message)
+		}
 	case *Vote:
 		*peer.getVote(message.Phase) = heldVote{Vote: message}
 	}
@@ -243,6 +254,7 @@ func (c *Closer) Tick(now Now, chains []Chain) {
 		return
 	}
 	if chains != nil {
+		c.mayLackVotes = c.needsRecovery
 		c.updateChains(chains)
 	}
 	if c.senders != nil && c.sealedBy == 0 && now.HasTime {
@@ -260,6 +272,9 @@ func (c *Closer) adoptReport(report *Report) {
 	if c.report == nil {
 		c.sealedAt = c.now.Counter
 	}
+	if report.Certificate == nil && report.getReason() == ReasonRecovery {
+		c.lossStatements = report.Statements
+	}
 	if c.report == nil || report.GetBallot() > c.report.GetBallot() ||
 		c.report.Certificate == nil && report.getReason() > c.report.getReason() {
 		c.report = report
@@ -272,6 +287,9 @@ func (c *Closer) sendMessage(to int, message Message) {
 
 func (c *Closer) sendStatus(status *Status) {
 	status.PreparedBallot, status.Reason = c.report.GetBallot(), c.report.getReason()
+	if c.isRecovering() {
+		status.Reason = ReasonRecovery
+	}
 	if c.describeChains(status); status.Reason == ReasonRecovery {
 		status.MissingLinks, status.IsSearching = c.ListMissingLinks(c.senders == nil)
 	}

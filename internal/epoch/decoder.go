@@ -194,6 +194,9 @@ func (d *messageDecoder) readReport(reader *codec.Reader, isProposal bool) *Repo
 	if (report.Terms != nil) != (isProposal || report.Certificate != nil) {
 		reader.Failf("terms must be present if and only if the message is a proposal or has a certificate")
 	}
+	if report.Terms == nil {
+		encodedSuccessor = removeRecovery(encodedSuccessor)
+	}
 	if reader.Err() == nil {
 		if err := d.verifyReport(report, encodedSuccessor); err != nil {
 			reader.Failf("%w", err)
@@ -227,6 +230,9 @@ func (d *messageDecoder) verifyReport(report *Report, encodedSuccessor []byte) (
 }
 
 func (d *messageDecoder) parseSuccessor(data []byte) (*evidence.RosterFile, error) {
+	if err := d.checkLossCount(data); err != nil {
+		return nil, err
+	}
 	hash := sha256.Sum256(data)
 	d.mutex.Lock()
 	parse := d.successors[hash]

@@ -84,7 +84,7 @@ type Status struct {
 	Tips []Tip
 	// Pin is the member's element of evidence.ClosingTerms.Pins.
 	Pin evidence.Digest
-	// Reason is that of the member's Report. With ReasonRecovery, the member lacks MissingLinks.
+	// Reason is that of the member's Report, or ReasonRecovery while it is recovering. With the latter, the member lacks MissingLinks.
 	Reason       Reason
 	MissingLinks []evidence.Loss
 	// IsSearching is true while the member may still find some of MissingLinks in its own files.
@@ -112,7 +112,7 @@ func (*ReportRequest) Append(buffer []byte) []byte { return append(buffer, kindR
 
 // Report is a sealed member's state.
 type Report struct {
-	// Successor is fully signed, or a self-successor without its closing. Each proposal of a recovery sets its Recovery.
+	// Successor is fully signed, or a self-successor without its closing. That has a Recovery only together with Terms.
 	Successor *evidence.RosterFile
 	// Certificate is a prepare certificate of Terms, which name Successor. Both are nil if the member knows none.
 	Terms       *evidence.ClosingTerms
@@ -131,6 +131,10 @@ func (m *Report) getReason() Reason {
 		return ReasonRecovery
 	}
 	return ReasonUpgrade
+}
+
+func (m *Report) hasPreparedRecovery() bool {
+	return m.Certificate != nil && m.Successor.Roster.IsRecovery()
 }
 
 // GetBallot returns the ballot of m's certificate, or 0.
@@ -176,11 +180,16 @@ type Proposal struct {
 	Report
 }
 
+// getReport returns what m proves. No statement covers a Recovery, and each answer to a rejoin would have to carry it.
 func (m *Proposal) getReport() *Report {
-	if m.Certificate == nil {
-		return &Report{Successor: m.Successor, KeyStatements: m.KeyStatements, Statements: m.Statements}
+	if m.Certificate != nil {
+		return &m.Report
 	}
-	return &m.Report
+	successor := m.Successor
+	if successor.Roster.IsRecovery() || len(successor.Roster.Losses) > 0 {
+		successor, _ = successor.Predecessor.NewSelfSuccessor(evidence.Recovery{}) // It has fewer terms than a valid one.
+	}
+	return &Report{Successor: successor, KeyStatements: m.KeyStatements, Statements: m.Statements}
 }
 
 // Append appends: kind u8 | ballot i64 | report.

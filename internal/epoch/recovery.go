@@ -4,15 +4,24 @@ import (
 	"slices"
 
 	"github.com/hillcrest-clearing/quorate/evidence"
-	"github.com/hillcrest-clearing/quorate/internal/codec"
 )
 
 // A recovery closes an epoch that may have lost votes into a self-successor. Its sequence floor is the start of its ballot,
 // which follows every vote that can be lost, and voters accept no sequence above their time.
+//
+// The lost votes may have outranked any lock, and any prepared closing. So a recovery ends at delivered links, and replaces
+// a prepared closing that is no recovery. A voter gives up either only once all members except SkippedPeers have reported.
+//
+// A seal must bind all members or none, so the statements in it cannot expire. The ballots apply their expiry instead:
+// members that are not recovering close the epoch by the ordinary rules, into a self-successor without a floor.
+
+// lossStatementLifetimes is the number of block lifetimes for which a loss statement counts. Its signer repeats it in each.
+const lossStatementLifetimes = 3
 
 // SetRecoveryNeed takes the result of broadcast.View.NeedsRecovery. It precedes each Tick, and has the state of the same instant.
 func (c *Closer) SetRecoveryNeed(now Now, needsRecovery bool) {
-	if c.now, c.needsRecovery = now, needsRecovery; !needsRecovery || now.Counter < c.nextStatementAt {
+	c.now, c.needsRecovery, c.mayLackVotes = now, needsRecovery, c.mayLackVotes || needsRecovery
+	if !needsRecovery || now.Counter < c.nextStatementAt {
 		return
 	}
 	statement := &LossStatement{Member: c.Self}
@@ -22,77 +31,132 @@ func (c *Closer) SetRecoveryNeed(now Now, needsRecovery bool) {
 	c.sendMessage(AllPeers, statement)
 }
 
-// addLossStatement seals the member once it has f+1.
+// addLossStatement takes a statement from its signer, and seals the member once it has f+1 that have not expired.
 func (c *Closer) addLossStatement(statement *LossStatement) {
-	if c.peers[statement.Member].lossStatement != nil {
+	signer := &c.peers[statement.Member]
+	signer.lossStatement, signer.lossStatementExpiry = statement, c.now.Counter+lossStatementLifetimes*c.Roster.Limits.BlockLifetime
+	if c.lossStatements != nil {
 		return
 	}
-	c.peers[statement.Member].lossStatement = statement
-	var statements []Statement
-	for index := range c.peers {
-		if held := c.peers[index].lossStatement; held != nil {
-			statements = append(statements, Statement(*held))
+	if statements := c.collectLossStatements(); statements != nil {
+		if successor, err := c.NewSelfSuccessor(evidence.Recovery{}); err == nil {
+			c.adoptReport(&Report{Successor: successor, Statements: statements})
 		}
-	}
-	if len(statements) != c.Roster.GetFaultBound()+1 {
-		return
-	}
-	if successor, err := c.NewSelfSuccessor(evidence.Recovery{}); err == nil {
-		c.adoptReport(&Report{Successor: successor, Statements: statements})
 	}
 }
 
-// computeRecovery returns the only one that this member proposes or prepares in the current ballot. Its losses are the links
-// that all members lack, except SkippedPeers. It needs a member's final list only if all others lack some link.
+// collectLossStatements returns f+1 that have not expired, or nil.
+func (c *Closer) collectLossStatements() (statements []Statement) {
+	for index := range c.peers {
+		if peer := &c.peers[index]; peer.lossStatement != nil && c.now.Counter < peer.lossStatementExpiry {
+			if statements = append(statements, Statement(*peer.lossStatement)); len(statements) > c.Roster.GetFaultBound() {
+				return statements
+			}
+		}
+	}
+	return nil
+}
+
+// isRecovering reports whether an honest member needs a recovery now. This member then prepares no other closing.
+func (c *Closer) isRecovering() bool { return c.mayLackVotes || c.collectLossStatements() != nil }
+
+// listAwaitedPeers returns the peers outside SkippedPeers. unreported are those whose last status lacks ReasonRecovery.
+func (c *Closer) listAwaitedPeers() (reported, unreported []int) {
+	for index := range c.peers {
+		if status := c.peers[index].status; index == c.Self || slices.Contains(c.SkippedPeers, index) {
+			continue
+		} else if status != nil && status.Reason == ReasonRecovery {
+			reported = append(reported, index)
+		} else {
+			unreported = append(unreported, index)
+		}
+	}
+	return reported, unreported
+}
+
+// ListRecoveryBlockers returns the peers that have sent no status for a recovery, or claim links above this member's heads.
+// It returns nil until the recovery has lasted longer than such states usually do.
+func (c *Closer) ListRecoveryBlockers() []int {
+	if c.senders == nil || c.now.Counter-c.sealedAt < lossStatementLifetimes*c.Roster.Limits.BlockLifetime || !c.isRecovering() {
+		return nil
+	}
+	reported, unreported := c.listAwaitedPeers()
+	return append(unreported, slices.DeleteFunc(reported, func(peer int) bool { return !c.mayHaveDeliveredLock(peer) })...)
+}
+
+// computeRecovery returns the only one that this member proposes or prepares in the current ballot.
 func (c *Closer) computeRecovery() (_ evidence.Recovery, isKnown bool) {
 	start, own := c.ballot.expiry.Add(-c.Roster.Limits.BlockLifetime), c.peers[c.Self].status
 	if c.sealedBy == 0 || start < c.sealedBy || own == nil || own.Reason != ReasonRecovery {
 		return evidence.Recovery{}, false
 	}
-	lists, hasAllLists := [][]evidence.Loss{own.MissingLinks}, !own.IsSearching
-	for index := range c.peers {
-		if status := c.peers[index].status; index == c.Self || slices.Contains(c.SkippedPeers, index) {
-			continue
-		} else if status != nil && status.Reason == ReasonRecovery {
-			lists, hasAllLists = append(lists, status.MissingLinks), hasAllLists && !status.IsSearching
-		} else {
-			hasAllLists = false
-		}
-	}
-	losses := c.IntersectLosses(lists...)
-	return evidence.Recovery{SequenceFloor: evidence.ComputeSequenceLimit(start), Losses: losses}, hasAllLists || len(losses) == 0
+	losses, isKnown := c.computeLosses(own)
+	return evidence.Recovery{SequenceFloor: evidence.ComputeSequenceLimit(start), Losses: losses}, isKnown
 }
 
-// buildRecoverySuccessor returns nil if the member cannot propose one.
-func (c *Closer) buildRecoverySuccessor() *evidence.RosterFile {
+// buildRecoveryProposal returns nil if the member cannot propose one.
+func (c *Closer) buildRecoveryProposal() *Proposal {
 	recovery, isKnown := c.computeRecovery()
-	if !isKnown {
+	if !isKnown || c.lossStatements == nil {
 		return nil
 	}
-	successor, _ := c.NewSelfSuccessor(recovery) // It fails until the time has passed the floor of the last recovery.
-	return successor
+	successor, err := c.NewSelfSuccessor(recovery)
+	if err != nil { // It fails until the time has passed the floor of the last recovery.
+		return nil
+	}
+	terms := &evidence.ClosingTerms{Successor: successor.Roster.GetDigest(), Heads: c.listDeliveredHeads(), Pins: c.listPins()}
+	return &Proposal{Ballot: c.ballot.expiry, Report: Report{Successor: successor, Terms: terms, Statements: c.lossStatements}}
 }
 
-// acceptsSuccessor is the prepare rule for the successor of a proposal without a certificate. Except in a recovery, it
-// continues at the closing's heads, so it would issue the sequences of lost links again. An upgrade would void a signed successor.
-func (c *Closer) acceptsSuccessor(proposed *Report) bool {
-	reason, successor := proposed.getReason(), proposed.Successor.Roster
-	if reason != ReasonRecovery {
-		own := c.report.getReason()
-		return !c.needsRecovery && own != ReasonRecovery && (reason >= own || !c.provesStayingHosts(c.report))
+func (c *Closer) listDeliveredHeads() (heads []evidence.Position) {
+	for sender := range c.senders {
+		heads = append(heads, c.senders[sender].Head.Position)
+	}
+	return heads
+}
+
+// acceptsRecovery is the prepare rule of a recovering member, unless proposal has the certificate of a recovery.
+func (c *Closer) acceptsRecovery(proposal *Proposal) bool {
+	if c.lockedBallot > 0 && c.report.hasPreparedRecovery() || !c.isEngineSynced || !c.acceptsPins(proposal.Terms.Pins) ||
+		!slices.Equal(proposal.Terms.Heads, c.listDeliveredHeads()) || !c.canAbandonLocks() {
+		return false
 	}
 	expected, isKnown := c.computeRecovery()
+	successor := proposal.Successor.Roster
 	return isKnown && successor.SequenceFloor == expected.SequenceFloor && slices.Equal(successor.Losses, expected.Losses)
 }
 
-// readMissingLinks allows for skipped links and a missing tail in each chain of each epoch, and for 512 holes.
-func (d *Decoder) readMissingLinks(reader *codec.Reader) []evidence.Loss {
-	missing, maxCount := evidence.ReadLosses(reader), 512
-	for file := d.file; file != nil; file = file.Predecessor {
-		maxCount += 2 * file.Roster.GetMemberCount()
+// canAbandonLocks reports whether no member outside SkippedPeers has delivered one of this member's locks,
+// or has decided its prepared closing.
+func (c *Closer) canAbandonLocks() bool {
+	reported, unreported := c.listAwaitedPeers()
+	if unreported != nil && c.report.Certificate != nil && !c.report.hasPreparedRecovery() {
+		return false
 	}
-	if len(missing) > maxCount {
-		reader.Failf("status has %d ranges of missing links, expected at most %d", len(missing), maxCount)
+	return !slices.ContainsFunc(append(reported, unreported...), c.mayHaveDeliveredLock)
+}
+
+// mayHaveDeliveredLock reports whether this member has a lock of a sender of which peer may have links above this member's head.
+func (c *Closer) mayHaveDeliveredLock(peer int) bool {
+	for sender := range c.senders {
+		if own := &c.senders[sender]; len(own.Locks)+len(own.sealed.Locks) > 0 && !c.deniesLinksAbove(peer, sender, own.Head.Height) {
+			return true
+		}
 	}
-	return missing
+	return false
+}
+
+// deniesLinksAbove reports whether the status of peer states that it has delivered no link of sender above height.
+// A member that has not rejoined states no Heights, and lists all links above its heads as missing.
+func (c *Closer) deniesLinksAbove(peer, sender int, height uint64) bool {
+	status := c.peers[peer].status
+	if status == nil || status.Reason != ReasonRecovery {
+		return false
+	} else if status.Heights != nil {
+		return status.Heights[sender] <= height
+	}
+	return !status.IsSearching && slices.ContainsFunc(status.MissingLinks, func(loss evidence.Loss) bool {
+		return loss.Epoch == c.Roster.Epoch && loss.Sender == c.Roster.Members[sender].Name &&
+			loss.After.Height <= height && loss.LastHeight == evidence.MaxSequence
+	})
 }

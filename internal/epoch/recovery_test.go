@@ -8,14 +8,8 @@ import (
 	"time"
 
 	"github.com/hillcrest-clearing/quorate/evidence"
+	"github.com/hillcrest-clearing/quorate/internal/testkit/testroster"
 )
-
-// listCommonLosses is a Config.IntersectLosses for ranges that are equal or disjoint.
-func listCommonLosses(lists ...[]evidence.Loss) []evidence.Loss {
-	return slices.DeleteFunc(slices.Clone(lists[0]), func(loss evidence.Loss) bool {
-		return slices.ContainsFunc(lists, func(list []evidence.Loss) bool { return !slices.Contains(list, loss) })
-	})
-}
 
 func (s *simulation) signLossStatement(member int) LossStatement {
 	statement := LossStatement{Member: member}
@@ -87,7 +81,7 @@ func TestPrepareRuleOfARecovery(t *testing.T) {
 		t.Helper()
 		floor := evidence.ComputeSequenceLimit(voter.ballot.expiry.Add(floorOffset - s.epoch.Limits.BlockLifetime))
 		successor, err := s.epoch.File.NewSelfSuccessor(evidence.Recovery{SequenceFloor: floor, Losses: losses})
-		if err != nil || voter.acceptsSuccessor(&Report{Successor: successor}) != expected {
+		if err != nil || voter.acceptsProposal(0, buildProposalFor(voter, successor)) != expected {
 			t.Errorf("%s: accepted is %t with the error %v, expected %t", description, !expected, err, expected)
 		}
 	}
@@ -110,7 +104,152 @@ func TestPrepareRuleOfARecovery(t *testing.T) {
 	voter.Step(s.getNow(), 1, &Status{Reason: ReasonRecovery})
 	requireVerdict("a loss of links that one peer has", 0, losses, false)
 	requireVerdict("no loss of links that one peer has", 0, nil, true)
-	if voter.acceptsSuccessor(&Report{Successor: s.successors[0]}) {
+	if voter.acceptsProposal(0, buildProposalFor(voter, s.successors[0])) {
 		t.Error("a signed successor is accepted, expected only a recovery")
+	}
+}
+
+// buildProposalFor returns one of successor at the delivered heads of voter, in its ballot.
+func buildProposalFor(voter *process, successor *evidence.RosterFile) *Proposal {
+	terms := &evidence.ClosingTerms{Successor: successor.Roster.GetDigest(), Heads: voter.listDeliveredHeads()}
+	return &Proposal{Ballot: voter.ballot.expiry, Report: Report{Successor: successor, Terms: terms}}
+}
+
+// restoreAll restarts each process from its disk, with lost votes.
+func (s *simulation) restoreAll() {
+	s.transfers = nil
+	for _, p := range s.processes {
+		p.needsRecovery = true
+		s.startProcess(p)
+	}
+}
+
+func (s *simulation) requireRecoveryWithoutLinks() {
+	s.t.Helper()
+	decision := s.runUntilDecided(s.now + 15*time.Second)
+	if !decision.Roster.IsRecovery() || decision.PreviousClosing.Heads[0].Height > 0 {
+		s.t.Errorf("the decision has %+v and the head %v, expected a recovery without the locks",
+			decision.Roster.Recovery, decision.PreviousClosing.Heads[0])
+	}
+}
+
+func TestRecoveryDeliversNoLock(t *testing.T) {
+	t.Parallel()
+	for _, group := range []*testroster.Group{testroster.NewGroup(4), testroster.NewThreePhaseGroup(4)} {
+		s := newSimulationOf(t, 0, testroster.Epoch{Group: group, File: group.NewRosterFile()}, 0)
+		s.processes[3].locks = s.links[:2]
+		s.restoreAll()
+		s.requireRecoveryWithoutLinks()
+	}
+}
+
+// The lost history may have decided other terms in a later ballot.
+func TestRecoveryReplacesAPreparedClosing(t *testing.T) {
+	t.Parallel()
+	for seed := range *seedCount / 4 {
+		s := newSimulation(t, seed, 4, 0)
+		for _, p := range s.processes {
+			p.locks = s.links[:2]
+			_ = p.ProposeSuccessor(s.getNow(), s.successors[0]) // No member is sealed yet.
+		}
+		for s.processes[3].stored == nil || s.processes[3].stored.Certificate == nil {
+			s.runTick()
+		}
+		s.decidedTerms = nil
+		s.restoreAll()
+		s.processes[3].needsRecovery = seed%2 == 0
+		s.requireRecoveryWithoutLinks()
+	}
+}
+
+// Member 3 may have delivered the link that member 0 has locked.
+func TestRecoveryAbandonsALockOnlyOnceAllMembersHaveReported(t *testing.T) {
+	t.Parallel()
+	s := newSimulation(t, 0, 4, 0)
+	s.processes = s.processes[:3]
+	s.processes[0].locks = s.links[:1]
+	s.restoreAll()
+	for _, status := range []*Status{{}, {Reason: ReasonRecovery}, {Reason: ReasonRecovery, Heights: []uint64{1, 0, 0, 0}}} {
+		for _, p := range s.processes {
+			p.Step(s.getNow(), 3, status)
+		}
+		for deadline := s.now + 10*time.Second; s.now < deadline; {
+			s.runTick()
+		}
+		if blockers := s.processes[0].ListRecoveryBlockers(); s.decidedTerms != nil || !slices.Equal(blockers, []int{3}) {
+			t.Fatalf("after the status %+v the terms are %v and the blockers %v, expected no terms and member 3",
+				status, s.decidedTerms, blockers)
+		}
+	}
+	aboveHead := evidence.Loss{Epoch: 1, Sender: "node-0", LastHeight: evidence.MaxSequence}
+	for _, p := range s.processes {
+		p.Step(s.getNow(), 3, &Status{Reason: ReasonRecovery, MissingLinks: []evidence.Loss{aboveHead}})
+	}
+	s.requireRecoveryWithoutLinks()
+}
+
+// Member 1 has needed a recovery, and has rejoined since. The liar keeps its statement.
+func TestExpiredLossStatementCausesNoRecovery(t *testing.T) {
+	t.Parallel()
+	s := newSimulation(t, 0, 4, 0)
+	s.processes = s.processes[1:]
+	own, kept := s.signLossStatement(0), s.signLossStatement(1)
+	for _, p := range s.processes {
+		p.locks = s.links[:2]
+		p.Step(s.getNow(), 1, &kept)
+	}
+	s.now += lossStatementLifetimes * s.epoch.Limits.BlockLifetime
+	successor, err := s.epoch.File.NewSelfSuccessor(evidence.Recovery{})
+	if err != nil {
+		t.Fatal(err)
+	}
+	report := &Report{Successor: successor, Statements: []Statement{Statement(own), Statement(kept)}}
+	for deadline := s.now + 15*time.Second; s.decidedTerms == nil && s.now < deadline; s.runTick() {
+		for _, p := range s.processes {
+			for _, message := range []Message{&own, &kept, report} {
+				p.Step(s.getNow(), 0, message)
+			}
+		}
+	}
+	adopted, err := s.epoch.File.ParseSuccessor(s.runUntilDecided(s.now + time.Second).EncodeLastEpoch())
+	if err != nil || adopted.Roster.IsRecovery() || s.decidedTerms.Heads[0].Height != 2 {
+		t.Fatalf("the terms are %v with the error %v, expected both locks and no sequence floor", s.decidedTerms, err)
+	}
+}
+
+// A report stands for the seal of an earlier release too.
+func TestSealHasNoRecoveryThatNoQuorumHasPrepared(t *testing.T) {
+	t.Parallel()
+	s := newSimulation(t, 0, 4, 0)
+	encodeMessage := func(lossCount uint64, isProposal bool) []byte {
+		var recovery evidence.Recovery
+		for height := range lossCount {
+			after := evidence.Position{Height: height}
+			recovery.Losses = append(recovery.Losses, evidence.Loss{Epoch: 1, Sender: "node-0", After: after, LastHeight: height + 1})
+		}
+		successor, err := s.epoch.File.NewSelfSuccessor(recovery)
+		if err != nil {
+			t.Fatal(err)
+		}
+		statements := []Statement{Statement(s.signLossStatement(0)), Statement(s.signLossStatement(1))}
+		report := Report{Successor: successor, Statements: statements}
+		if !isProposal {
+			return report.Append(nil)
+		}
+		report.Terms = &evidence.ClosingTerms{Successor: successor.Roster.GetDigest(), Heads: make([]evidence.Position, 4)}
+		return (&Proposal{Report: report}).Append(nil)
+	}
+	for member, data := range [][]byte{encodeMessage(5000, false), encodeMessage(100, true)} {
+		message, err := s.decoder.Decode(3, data)
+		if err != nil {
+			t.Fatal(err)
+		}
+		s.processes[member].Step(s.getNow(), 3, message)
+		if seal, expected := s.processes[member].GetReport().Append(nil), encodeMessage(0, false); !slices.Equal(seal, expected) {
+			t.Errorf("the seal after a %T has %d bytes, expected the %d of a report without losses", message, len(seal), len(expected))
+		}
+	}
+	if _, err := s.decoder.Decode(3, encodeMessage(5000, true)); err == nil || !strings.Contains(err.Error(), "has 5000 losses") {
+		t.Errorf("the error of a proposal is %v, expected one that names its 5000 losses", err)
 	}
 }

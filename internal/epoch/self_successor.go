@@ -3,6 +3,7 @@ package epoch
 import (
 	"cmp"
 	"errors"
+	"fmt"
 
 	"github.com/hillcrest-clearing/quorate/evidence"
 	"github.com/hillcrest-clearing/quorate/internal/codec"
@@ -27,6 +28,29 @@ func encodeSuccessor(successor *evidence.RosterFile) []byte {
 }
 
 func isSelfSuccessor(data []byte) bool { return len(data) > 0 && data[0] <= upgradeMarker }
+
+func hasRecoveryField(data []byte) bool { return len(data) > 0 && data[0] == selfSuccessorMarker }
+
+// removeRecovery returns the encoded successor with a zero Recovery. The seal of an earlier release can have any, which nothing proves.
+func removeRecovery(data []byte) []byte {
+	if hasRecoveryField(data) {
+		return evidence.AppendRecovery([]byte{selfSuccessorMarker}, evidence.Recovery{})
+	}
+	return data
+}
+
+// checkLossCount bounds the losses of the encoded successor before they are parsed. An intersection can split the ranges of a status.
+func (d *Decoder) checkLossCount(data []byte) error {
+	if !hasRecoveryField(data) {
+		return nil
+	}
+	reader := codec.NewReader(data[1:])
+	reader.ReadUint64()
+	if count, maxCount := int(reader.ReadUint32()), 2*d.computeMaxRangeCount(); count > maxCount {
+		return fmt.Errorf("recovery has %d losses, expected at most %d", count, maxCount)
+	}
+	return nil
+}
 
 // decodeSuccessor is the inverse of encodeSuccessor, for a successor of file.
 func decodeSuccessor(file *evidence.RosterFile, data []byte) (*evidence.RosterFile, error) {

@@ -105,7 +105,7 @@ func (s *simulation) startProcess(p *process) {
 	key := s.epoch.NodeKeys[p.member]
 	config := Config{RosterFile: s.epoch.File, Self: p.member, Signer: key, Lottery: election.NewLottery(s.epoch.Roster, p.member, key)}
 	config.ListMissingLinks = func(bool) ([]evidence.Loss, bool) { return p.missingLinks, false }
-	config.SkippedPeers, config.IntersectLosses = p.skippedPeers, listCommonLosses
+	config.SkippedPeers = p.skippedPeers
 	if p.Closer != nil {
 		config.GetPin = p.GetPin
 	}

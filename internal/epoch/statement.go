@@ -31,7 +31,7 @@ func (s Statement) BuildCheck(message []byte) evidence.SignatureCheck {
 }
 
 // LossStatement is a member's signature that fewer than n-q+1 members have all their votes of the epoch.
-// f+1 of them include an honest one, and seal every member for a recovery.
+// f+1 of them include an honest one, and seal every member. They cause a recovery only while their signers repeat them.
 type LossStatement Statement
 
 // Append appends: kind u8 | statement.

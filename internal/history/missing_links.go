@@ -1,8 +1,6 @@
 package history
 
 import (
-	"bytes"
-	"cmp"
 	"slices"
 
 	"github.com/hillcrest-clearing/quorate/evidence"
@@ -52,36 +50,4 @@ func (p *Part) listMissingTails() (missing []evidence.Loss) {
 		}
 	}
 	return missing
-}
-
-// IntersectLosses returns the links that are in each of lists, which are results of ListMissingLinks. Their order has no effect.
-func IntersectLosses(lists ...[]evidence.Loss) []evidence.Loss {
-	if len(lists) == 0 {
-		return nil
-	}
-	common := lists[0]
-	for _, list := range lists[1:] {
-		var narrowed []evidence.Loss
-		for _, loss := range common {
-			for _, other := range list {
-				if shared, exists := intersectLoss(loss, other); exists {
-					narrowed = append(narrowed, shared)
-				}
-			}
-		}
-		slices.SortStableFunc(narrowed, evidence.CompareLosses)
-		common = slices.CompactFunc(narrowed, func(a, b evidence.Loss) bool { return evidence.CompareLosses(a, b) == 0 })
-	}
-	return common
-}
-
-func intersectLoss(loss, other evidence.Loss) (_ evidence.Loss, exists bool) {
-	afterSequence := max(loss.After.LastSequence, other.After.LastSequence)
-	if cmp.Or(cmp.Compare(other.After.Height, loss.After.Height), bytes.Compare(other.After.Digest[:], loss.After.Digest[:])) > 0 {
-		loss.After = other.After
-	}
-	loss.After.LastSequence = afterSequence
-	loss.LastHeight, loss.LastSequence = min(loss.LastHeight, other.LastHeight), min(loss.LastSequence, other.LastSequence)
-	return loss, loss.Epoch == other.Epoch && loss.Sender == other.Sender &&
-		loss.After.Height < loss.LastHeight && loss.After.LastSequence <= loss.LastSequence
 }

@@ -3,29 +3,11 @@ package history
 import (
 	"os"
 	"path/filepath"
-	"slices"
 	"testing"
 
 	"github.com/hillcrest-clearing/quorate/evidence"
 	"github.com/hillcrest-clearing/quorate/internal/store"
 )
-
-func TestIntersectionOfLossesIsIndependentOfTheirOrder(t *testing.T) {
-	newLoss := func(sender string, after, last uint64) evidence.Loss {
-		position := evidence.Position{Height: after, LastSequence: 10 * after, Digest: evidence.Digest{byte(after)}}
-		return evidence.Loss{Epoch: 1, Sender: sender, After: position, LastHeight: last, LastSequence: 10 * last}
-	}
-	widened := newLoss("a", 2, 9)
-	widened.After.LastSequence = 0
-	lists := [][]evidence.Loss{{newLoss("a", 1, 4), newLoss("a", 6, 9), newLoss("b", 0, 9)}, {newLoss("a", 2, 9)}, {widened}}
-	for range 2 {
-		actual, expected := IntersectLosses(lists...), []evidence.Loss{newLoss("a", 2, 4), newLoss("a", 6, 9)}
-		if !slices.Equal(actual, expected) {
-			t.Errorf("the intersection is %v, expected %v", actual, expected)
-		}
-		slices.Reverse(lists)
-	}
-}
 
 // Another member has had more of epoch 1 than this node, which an earlier release has finished without any link.
 func TestRecoveryReplacesTheLossThatAnEarlierReleaseRecorded(t *testing.T) {

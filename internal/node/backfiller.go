@@ -228,7 +228,7 @@ func (b *backfiller) fetchExpectedChains(
 		return link.Ready.Height-1 == fetch.Heights[link.Ready.Sender] && isExpected(link)
 	}
 	for range maxFetchAttemptCount {
-		links, err := b.fetchCertifiedChains(ctx, part, fetch, isNext)
+		links, err := b.fetchCertifiedChains(ctx, part, fetch, isNext, b.node.pickReachablePeer)
 		if err != nil || !b.node.pinLogs[part.File.Roster.Epoch].RequiresProofs() {
 			return links, err
 		}
@@ -241,7 +241,7 @@ func (b *backfiller) fetchExpectedChains(
 
 // fetchCertifiedChains returns the first verified reply that has a link for which isNext is true.
 func (b *backfiller) fetchCertifiedChains(
-	ctx context.Context, part *history.Part, fetch *wire.Fetch, isNext func(evidence.Delivery) bool,
+	ctx context.Context, part *history.Part, fetch *wire.Fetch, isNext func(evidence.Delivery) bool, pickPeer func() (int, bool),
 ) ([]evidence.Delivery, error) {
 	var timeout time.Duration
 	select { // wait.ForValue can take the turn and still fail.
@@ -255,7 +255,7 @@ func (b *backfiller) fetchCertifiedChains(
 	askedAt, heightsDigest := map[int]time.Duration{}, hashHeights(fetch.Heights)
 	for delay, attemptCount := timeout, 0; attemptCount < maxFetchAttemptCount && ctx.Err() == nil; attemptCount++ {
 		startedAt := b.node.counter.Read()
-		peer, found := b.node.pickReachablePeer()
+		peer, found := pickPeer()
 		if found {
 			askedPeers, askedAt[peer] = append(askedPeers, peer), startedAt
 			b.isAsked[peer].Store(true)

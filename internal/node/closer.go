@@ -35,6 +35,7 @@ type closerDriver struct {
 	path string
 	// workSignal starts the ticks.
 	workSignal chan struct{}
+	lossBounds *lossBoundFetcher
 
 	// The engine's driver sends nothing while mutex is held, because wrapAnswer takes it.
 	mutex  sync.Mutex
@@ -44,13 +45,14 @@ type closerDriver struct {
 	hasFailed bool
 	// readyLocks are those of a three-phase epoch, until the closer has them.
 	readyLocks []*evidence.Link
-	// awaitedMembers is the last logged result of the closer's ListAwaitedMembers.
-	awaitedMembers []int
+	// awaitedMembers and recoveryBlockers are the last logged results of the closer's ListAwaitedMembers and ListRecoveryBlockers.
+	awaitedMembers, recoveryBlockers []int
 }
 
 func newCloserDriver(node *Node, part *history.Part) *closerDriver {
 	d := &closerDriver{
 		node: node, decoder: epoch.NewDecoder(part.File), path: filepath.Join(part.Directory, "seal"), workSignal: make(chan struct{}, 1),
+		lossBounds: newLossBoundFetcher(node),
 	}
 	data, err := os.ReadFile(d.path)
 	if err == nil && !node.settings.IsIdle {
@@ -65,7 +67,7 @@ func newCloserDriver(node *Node, part *history.Part) *closerDriver {
 	key := node.settings.NodeKey
 	config := epoch.Config{RosterFile: part.File, Self: node.self, Signer: key, Lottery: election.NewLottery(node.roster, node.self, key)}
 	config.GetPin = node.pinLogs[node.roster.Epoch].GetRoot
-	config.SkippedPeers, config.IntersectLosses = node.listSkippedPeers(), history.IntersectLosses
+	config.SkippedPeers, config.FindLinkBounds = node.listSkippedPeers(), d.lossBounds.findLinkBounds
 	config.ListMissingLinks = func(isBehind bool) ([]evidence.Loss, bool) {
 		isPending := node.repairs.RequestAdoption()
 		missing, isProvisional := reconfig.ListMissingLinks(node.history, isBehind)
@@ -203,6 +205,7 @@ func (d *closerDriver) runTicks(ctx context.Context) {
 	var collector sync.WaitGroup
 	defer collector.Wait()
 	collector.Go(func() { d.collectKeyStatements(ctx) })
+	collector.Go(func() { d.lossBounds.runFetches(ctx) })
 	for isRunning := true; isRunning; {
 		if d.runTick() {
 			isRunning = wait.ForDuration(ctx, closerTickInterval)
@@ -242,20 +245,23 @@ func (d *closerDriver) runTick() (isStored bool) {
 		}
 		closer.SetRecoveryNeed(now, needsRecovery)
 		closer.Tick(now, chains)
-		d.logAwaitedMembers(closer.ListAwaitedMembers())
+		d.node.logChangedMembers(&d.awaitedMembers, closer.ListAwaitedMembers(), "a faulty sender has signed conflicting ready entries: "+
+			"if the upgrade does not end, start these members, or name them in restore_without")
+		d.node.logChangedMembers(&d.recoveryBlockers, closer.ListRecoveryBlockers(), "members take no part in the recovery, or claim "+
+			"links that they have not supplied: if it does not end, start them, or name them in restore_without")
 	})
 }
 
-func (d *closerDriver) logAwaitedMembers(members []int) {
-	if slices.Equal(members, d.awaitedMembers) {
+// logChangedMembers warns with the names of members, unless there are none or they equal logged, which it sets.
+func (n *Node) logChangedMembers(logged *[]int, members []int, message string) {
+	if slices.Equal(members, *logged) {
 		return
 	}
 	var names []string
 	for _, member := range members {
-		names = append(names, d.node.roster.Members[member].Name)
+		names = append(names, n.roster.Members[member].Name)
 	}
-	if d.awaitedMembers = members; names != nil {
-		d.node.logger.Warn("a faulty sender has signed conflicting ready entries: if the upgrade does not end, "+
-			"start these members, or name them in restore_without", "members", names)
+	if *logged = members; names != nil {
+		n.logger.Warn(message, "members", names)
 	}
 }

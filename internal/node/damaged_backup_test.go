@@ -122,8 +122,8 @@ func TestGroupContinuesFromANewestBackupWithADamagedHead(t *testing.T) {
 	}
 }
 
-// No member has delivered an intact copy, so member 3 lowers its head, and then merges the lock.
-func TestRestoredGroupKeepsADamagedHeadThatAnotherBackupHasLocked(t *testing.T) {
+// No member has delivered an intact copy, so member 3 lowers its head. The lock looks like one that the lost history has outranked.
+func TestRestoredGroupDeliversNoLockOfABackup(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 4)
 	heads, now := make([]evidence.Head, len(c.hosts)), evidence.Time(time.Now().Add(-time.Hour).UnixNano())
@@ -135,5 +135,5 @@ func TestRestoredGroupKeepsADamagedHeadThatAnotherBackupHasLocked(t *testing.T) 
 	c.startWithWrite(c.hosts[2], store.Write{Deliveries: links, Locks: locks})
 	c.hosts[2].stop()
 	c.startRestoredNodes()
-	c.requireLosses(c.hosts, 1)
+	c.requireLosses(c.hosts, 1, evidence.SequenceRange{First: 1, Last: 1})
 }

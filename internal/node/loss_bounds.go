@@ -1,0 +1,89 @@
+package node
+
+import (
+	"context"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"sync"
+
+	"github.com/hillcrest-clearing/quorate/evidence"
+	"github.com/hillcrest-clearing/quorate/internal/epoch"
+	"github.com/hillcrest-clearing/quorate/internal/wait"
+	"github.com/hillcrest-clearing/quorate/internal/wire"
+)
+
+// lossBoundFetcher fetches the links next to the losses of a recovery, if only peers have them. It keeps their bounds, and no link.
+type lossBoundFetcher struct {
+	node       *Node
+	workSignal chan struct{}
+
+	mutex  sync.Mutex
+	bounds map[epoch.LinkID]epoch.LinkBounds
+	// requests maps a link to the peers that claim to have it.
+	requests map[epoch.LinkID][]int
+}
+
+func newLossBoundFetcher(node *Node) *lossBoundFetcher {
+	return &lossBoundFetcher{
+		node: node, workSignal: make(chan struct{}, 1),
+		bounds: map[epoch.LinkID]epoch.LinkBounds{}, requests: map[epoch.LinkID][]int{},
+	}
+}
+
+// findLinkBounds is epoch.Config.FindLinkBounds.
+func (f *lossBoundFetcher) findLinkBounds(id epoch.LinkID, holders []int) (_ epoch.LinkBounds, isFound bool) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	bounds, isFound := f.bounds[id]
+	if !isFound && len(holders) > 0 {
+		f.requests[id] = holders
+		wait.SendSignal(f.workSignal)
+	}
+	return bounds, isFound
+}
+
+// runFetches discards all requests after a failure, so that a faulty peer cannot accumulate them. Each ballot repeats the current ones.
+func (f *lossBoundFetcher) runFetches(ctx context.Context) {
+	var loggedHolders []int
+	for _, ok := wait.ForValue(ctx, f.workSignal); ok; _, ok = wait.ForValue(ctx, f.workSignal) {
+		f.mutex.Lock()
+		requests := maps.Clone(f.requests)
+		f.mutex.Unlock()
+		for id, holders := range requests {
+			if f.fetchBounds(ctx, id, holders) != nil {
+				if ctx.Err() == nil {
+					f.node.logChangedMembers(&loggedHolders, holders, "members claim links that they have not supplied yet: "+
+						"if the recovery does not end, name them in restore_without")
+				}
+				break
+			}
+		}
+		f.mutex.Lock()
+		clear(f.requests)
+		f.mutex.Unlock()
+	}
+}
+
+func (f *lossBoundFetcher) fetchBounds(ctx context.Context, id epoch.LinkID, holders []int) error {
+	part := f.node.history.ListParts()[id.Epoch-1]
+	heights := slices.Repeat([]uint64{wire.SkipSender}, part.File.Roster.GetMemberCount())
+	heights[id.Sender] = id.Height - 1
+	isRequested := func(link evidence.Delivery) bool {
+		return link.Ready.Sender == id.Sender && link.Ready.Height == id.Height
+	}
+	pickHolder := func() (peer int, found bool) { return holders[rand.IntN(len(holders))], true }
+	links, err := f.node.backfiller.fetchCertifiedChains(ctx, part, &wire.Fetch{Heights: heights}, isRequested, pickHolder)
+	if err != nil {
+		return err
+	}
+	link := links[slices.IndexFunc(links, isRequested)]
+	bounds := epoch.LinkBounds{Position: link.GetHead().Position, PreviousSequence: link.GetHead().LastSequence}
+	if batch := link.GetBatch(); batch != nil {
+		bounds.PreviousSequence = batch.FirstSequence - 1
+	}
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	f.bounds[id] = bounds
+	return nil
+}
