@@ -26,7 +26,7 @@ const (
 	UpgradeNotStaged = "not_staged"
 	// UpgradeUnusable means that the staged binary has changed, or refuses the node's settings.
 	UpgradeUnusable = "unusable"
-	// UpgradeNotVoting means that the member has staged a binary, and counts once it votes again.
+	// UpgradeNotVoting means that the member has staged a binary, and counts once it votes and its time source works.
 	UpgradeNotVoting = "not_voting"
 	UpgradeStaged    = "staged"
 )

@@ -127,7 +127,8 @@ func TestContradictingPeerDelaysNoComparison(t *testing.T) {
 		// The peers vouch for the last link, from which none of them can trace the others.
 		for _, links := range [][]evidence.Delivery{hidden[:10], hidden[29:], hidden[:20]} {
 			startedAt := time.Now()
-			if count := len(f.prover.RemoveOtherBranches(t.Context(), f.epoch, links, nil)); count != len(links) || time.Since(startedAt) > 0 {
+			count := len(f.prover.RemoveOtherBranches(t.Context(), f.epoch, links, nil))
+			if count != len(links) || time.Since(startedAt) > 0 {
 				t.Errorf("%d links remain after %s, expected %d without a wait", count, time.Since(startedAt), len(links))
 			}
 		}

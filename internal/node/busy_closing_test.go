@@ -23,7 +23,9 @@ func TestEpochClosesWhileAFaultySenderKeepsEachDiskBusy(t *testing.T) {
 	showCertificate := func(member int) {
 		if attacked := attackedNodes[member].Load(); attacked != nil {
 			lock := evidence.Delivery{Link: hidden, Certificate: c.Certify(now+evidence.Time(round.Add(1)), hidden.Ready)}
-			attacked.driver.applyInput(func(engine *broadcast.Engine, now broadcast.Now) { engine.AbsorbLinks(now, []evidence.Delivery{lock}) })
+			attacked.driver.applyInput(func(engine *broadcast.Engine, now broadcast.Now) {
+				engine.AbsorbLinks(now, []evidence.Delivery{lock})
+			})
 		}
 	}
 	for member, host := range c.hosts[:3] {

@@ -22,7 +22,12 @@ const superblockRenewalInterval = time.Second
 func AdmitDataDirectory(settings *config.Node, fileSystem disk.FS) (isCopy bool, err error) {
 	options := store.Options{Directory: settings.DataDirectory, FS: fileSystem}
 	err = history.CheckCompatibility(options, settings.Roster.Members[settings.Self].Name, settings.RosterFile.GetAdopted())
-	return err == nil && fileSystem == nil && superblock.MarkIfRestored(settings.DataDirectory, store.HasManifest(options)), err
+	if err != nil || fileSystem != nil {
+		return false, err
+	} else if err := checkNestedBackup(settings.DataDirectory); err != nil {
+		return false, err
+	}
+	return superblock.MarkIfRestored(settings.DataDirectory, store.HasManifest(options)), nil
 }
 
 // openSuperblock precedes the first commit to the stores of opened, so that a new directory is not later taken for an intact one.
