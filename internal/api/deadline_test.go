@@ -57,8 +57,9 @@ func TestOutcomeIsDroppedOnlyIfCurrentAndSettled(t *testing.T) {
 	f.updateState(func() { f.catchUp, f.unsettledError = nil, nodeerror.ErrFenced })
 	f.sendRequest("GET /v1/outcome?id=absent", "").expectProblem(client.CodeCatchingUp, "standby")
 	f.updateState(func() { f.unsettledError, f.status.HasQuorum, f.pendingID = nil, false, "queued" })
-	f.sendRequest("GET /v1/outcome?id=absent", "").expectProblem(client.CodeNoQuorum, "retry later")
-	expectState("own", client.StateDelivered)
+	for _, id := range []string{"absent", "own"} { // A recovery that the node has missed may have given up its record.
+		f.sendRequest("GET /v1/outcome?id="+id, "").expectProblem(client.CodeNoQuorum, "retry later")
+	}
 	expectState("queued", client.StatePending)
 	skipped := requireValue(f.history.GetRecord(0, 1))(t)
 	f.updateState(func() { f.skippedRecord = &skipped })

@@ -47,6 +47,8 @@ func (s *Server) handleGetOutcome(response http.ResponseWriter, request *http.Re
 		}
 	}
 	switch {
+	case len(page.Records) > 0 && query.completeness == nil:
+		return errMustConfirm // A recovery that this node has missed may have given the record up.
 	case len(page.Records) > 0:
 		outcome.State, outcome.Record = client.StateDelivered, &page.Records[0].Record
 	case err != nil:

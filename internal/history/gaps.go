@@ -50,6 +50,14 @@ func (h *History) ListGaps() (gaps []*Gap) {
 	return gaps
 }
 
+// IsLost reports whether record is in a gap. An empty record is in none.
+func (h *History) IsLost(record *evidence.Record) bool {
+	sender, isKnown := h.FindSender(record.Sender)
+	return isKnown && slices.ContainsFunc(h.ListParts(), func(part *Part) bool {
+		return findGap(part.ListGaps(), sender, record.Sequence) != nil
+	})
+}
+
 // findGap returns the one of gaps that has sequence of sender, or nil.
 func findGap(gaps []*Gap, sender int, sequence uint64) *Gap {
 	for _, gap := range gaps {

@@ -67,6 +67,11 @@ func (m publishingMember) ConfirmVoteTime(ctx context.Context) error {
 	return m.node.timekeeper.ConfirmVoteTime(ctx)
 }
 
+func (m publishingMember) ConfirmTime(ctx context.Context) (evidence.Time, error) {
+	now, err := m.node.timekeeper.ConfirmTime(ctx)
+	return now.Interval.Latest, err
+}
+
 func (m publishingMember) GetWindow() (window broadcast.Window) {
 	m.node.driver.inspectEngine(func(engine *broadcast.Engine) { window = engine.GetWindow() })
 	return window

@@ -35,6 +35,8 @@ type Member interface {
 	GetInterval() (evidence.Interval, bool)
 	// ConfirmVoteTime is that of timekeeper.Keeper.
 	ConfirmVoteTime(ctx context.Context) error
+	// ConfirmTime returns a trusted time that is not before the call, even after a freeze of the machine.
+	ConfirmTime(ctx context.Context) (evidence.Time, error)
 	// GetWindow returns the zero value, and ApplyInput does nothing, while there is no engine.
 	GetWindow() broadcast.Window
 	ApplyInput(input EngineInput)
@@ -58,6 +60,7 @@ type State struct {
 // History is the part of history.History that describes the member's own chains.
 type History interface {
 	HasOwnClosedChains() bool
+	IsLost(record *evidence.Record) bool
 	GetOwnIncarnation() history.Incarnation
 	MatchOwnOpenings(after history.Incarnation, isMatch func(*evidence.Opening) bool) bool
 }

@@ -61,7 +61,7 @@ func (s *Process) confirmDrops(ctx context.Context, call *publishCall, results [
 		return nodeerror.ErrOutcomeUnknown
 	}
 	refusal := s.waitUntilSettled(ctx, max(lastDeadline, call.admittedBy))
-	// A record is final, so the lookup follows a refusal too.
+	// A fenced node can still confirm a record, so the lookup follows a refusal too.
 	lookupError := s.current.Load().findDuplicates(ctx, call.contents, droppedIndexes, results)
 	call.copyRepeatedResults(results)
 	switch {

@@ -92,6 +92,9 @@ func (s *Process) Publish(ctx context.Context, contents []evidence.Content, notA
 	if err := s.confirmDrops(ctx, call, results); err != nil {
 		return nil, err
 	}
+	if slices.ContainsFunc(results, s.current.Load().isLost) {
+		return nil, nodeerror.ErrOutcomeUnknown
+	}
 	droppedIDs = slices.Collect(maps.Keys(call.indexDroppedIDs(results)))
 	return results, nil
 }
@@ -111,13 +114,19 @@ func (p *Publisher) publishAcrossEpochs(ctx context.Context, call *publishCall) 
 	}
 }
 
-// publishRemainder fills the results that have no outcome yet.
+// isLost reports whether a recovery has given up the record of result.
+func (p *Publisher) isLost(result Result) bool { return p.config.History.IsLost(&result.Record) }
+
+// publishRemainder fills the results that have no outcome yet, or whose record the next epoch has given up.
 func (p *Publisher) publishRemainder(ctx context.Context, call *publishCall, results []Result) ([]Result, error) {
+	if p = p.waitOutPause(ctx); p == nil {
+		return nil, nodeerror.ErrOutcomeUnknown
+	}
 	var indexes []int
 	var remainder []evidence.Content
 	var notAfters []evidence.Time
 	for index := range results {
-		if results[index].Sequence == 0 && !results[index].IsDropped {
+		if results[index].Sequence == 0 && !results[index].IsDropped || p.isLost(results[index]) {
 			indexes, remainder = append(indexes, index), append(remainder, call.contents[index])
 			notAfters = append(notAfters, call.deadlines.getNotAfter(index))
 		}

@@ -1,10 +1,12 @@
 package publish
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"maps"
+	"math"
 	"slices"
 
 	"github.com/hillcrest-clearing/quorate/evidence"
@@ -73,8 +75,10 @@ func (p *Publisher) findDuplicates(ctx context.Context, contents []evidence.Cont
 	if len(firstIndexes) == 0 {
 		return nil
 	}
-	return p.config.Member.FindOwnIDs(ctx, slices.Collect(maps.Keys(firstIndexes)), func(stored *evidence.Record) error {
+	hasMatch := false
+	err := p.config.Member.FindOwnIDs(ctx, slices.Collect(maps.Keys(firstIndexes)), func(stored *evidence.Record) error {
 		index := firstIndexes[stored.ID]
+		hasMatch = true
 		// The stored body would retain its whole batch, and a peer's answer has none.
 		if stored.Content = contents[index]; stored.ComputeDigest(p.config.Roster.ClusterID) != stored.Digest {
 			return fmt.Errorf("%w: id %q belongs to sequence %d", nodeerror.ErrIDConflict, stored.ID, stored.Sequence)
@@ -82,4 +86,32 @@ func (p *Publisher) findDuplicates(ctx context.Context, contents []evidence.Cont
 		results[index] = Result{Record: *stored, IsDuplicate: true}
 		return nil
 	})
+	if hasMatch && (err == nil || errors.Is(err, nodeerror.ErrIDConflict)) {
+		return cmp.Or(p.confirmEpoch(ctx), err)
+	}
+	return err
+}
+
+// confirmEpoch returns nil once a quorum has replied in p's epoch after the call, or the reason for a refusal.
+// Until then a recovery that this node has missed may have given up any record of its history.
+func (p *Publisher) confirmEpoch(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, ComputeSendTimeout(ctx))
+	defer cancel()
+	if err := p.demandPoll(math.MaxInt64); err != nil { // No poll is due yet, so this only checks that one can succeed.
+		return err
+	}
+	now, err := p.config.Member.ConfirmTime(ctx)
+	if err != nil {
+		return nodeerror.ErrTimeUnavailable
+	}
+	for p.getState().CompleteThrough < now {
+		if p.getState().IsSealed {
+			return nodeerror.ErrEpochClosing
+		} else if err := p.demandPoll(now); err != nil && !errors.Is(err, nodeerror.ErrFenced) {
+			return err
+		} else if !wait.ForDuration(ctx, dropPollInterval) {
+			return nodeerror.ErrCatchingUp
+		}
+	}
+	return nil
 }

@@ -22,9 +22,6 @@ func (c *checker) checkBulletins() {
 			record.decoded = decoded
 		}
 	}
-	if c.getGeneration() > 0 {
-		c.Publishes = slices.DeleteFunc(c.Publishes, c.mayAnswerFromLostRecord)
-	}
 	attempts, recordsByID := c.collectAttempts(), make(map[bulletinKey]*history.Record, len(c.Publishes))
 	for sender, records := range c.delivered {
 		for _, record := range records {
@@ -60,13 +57,6 @@ func (c *checker) checkBulletins() {
 		}
 	}
 	c.checkOutcomes(attempts, recordsByID)
-}
-
-// mayAnswerFromLostRecord reports whether publish can have met a lost record on a disk that precedes the restore of the group.
-func (c *checker) mayAnswerFromLostRecord(publish history.Publish) bool {
-	isRepeat := publish.StatusCode == http.StatusOK && c.isInGap(publish.Member, publish.Sequence)
-	return (isRepeat || publish.StatusCode == http.StatusConflict) &&
-		c.conditions.HasAny(publish.Member, publish.Span, history.DiskReplaced)
 }
 
 // collectAttempts returns the attempts of the generation, and the earlier ones that led to its records. The id of a lost record is new.

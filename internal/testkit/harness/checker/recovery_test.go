@@ -50,7 +50,7 @@ func TestRestoreOfTheGroup(t *testing.T) {
 		{"record beyond the backups lost", "", loseSecondRecord},
 		{"record in a backup lost", checker.Recovery, restoreAndPublish(0, 5, sequenceFloor)},
 		{"lost id published again", "", restoreAndPublish(1, 2, sequenceFloor)},
-		{"lost id found on an outdated disk, and published again", "", func(r *run) {
+		{"lost id found on an outdated disk, and published again", checker.Idempotency, func(r *run) {
 			restoreAndPublish(1, 2, sequenceFloor)(r)
 			r.Publishes[3] = history.Publish{Exchange: newExchange(0, http.StatusOK, 8000, 8001), ID: 2, Sequence: 2, RecordHash: 102}
 			addCondition(r, 0, history.DiskReplaced, 7000, 9000)
