@@ -2,6 +2,7 @@ package evidence
 
 import (
 	"bufio"
+	"bytes"
 	"cmp"
 	"crypto/sha256"
 	"errors"
@@ -200,6 +201,7 @@ func (r *Roster) ParseArchiveIndex(data []byte) (*ArchiveIndex, error) {
 
 // ReadSegment returns the deliveries of the segment that has the file's delivery at index, and the index of the first.
 // A batch has its payload if it is wholly in its sender's range. file must have the content that IndexArchive read.
+// No delivery aliases the segment, so one that outlives the others retains only its own payload and certificates.
 func (a *ArchiveIndex) ReadSegment(file io.ReaderAt, index int) (deliveries []Delivery, firstIndex int, err error) {
 	position := sort.Search(len(a.segments), func(position int) bool { return a.segments[position].endIndex > index })
 	if position == len(a.segments) {
@@ -233,7 +235,7 @@ func (a *ArchiveIndex) ReadSegment(file io.ReaderAt, index int) (deliveries []De
 func (a *ArchiveIndex) readPayload(reader *codec.Reader, batch *Batch) {
 	switch sequences := a.manifest.Ranges[batch.Sender]; {
 	case sequences.Contains(batch.FirstSequence) && sequences.Contains(batch.GetLastSequence()):
-		batch.Payload = reader.ReadBytes(int(batch.Size))
+		batch.Payload = bytes.Clone(reader.ReadBytes(int(batch.Size)))
 	case sequences.overlapsRange(batch.getRange()):
 		reader.Failf("range of sender %d is %s, which splits the batch with %s", batch.Sender, sequences, batch.getRange())
 	}

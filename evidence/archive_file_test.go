@@ -4,9 +4,11 @@ import (
 	"bytes"
 	"errors"
 	"io"
+	"runtime"
 	"slices"
 	"testing"
 	"testing/iotest"
+	"weak"
 
 	"github.com/hillcrest-clearing/quorate/evidence"
 )
@@ -128,4 +130,18 @@ func checkArchiveFileOfSecondEpoch(t *testing.T, epochs []epochHistory) {
 		}
 	}
 	checkBothVerifiers(t, epochs[0].epoch.File, append(variants, file)...)
+}
+
+func TestDeliveryOfAnArchiveFileRetainsNoOtherPayload(t *testing.T) {
+	h := getLargeHistory()
+	file := h.writeArchive(h.getFullManifest().Ranges...)
+	deliveries, _, err := requireValue(h.IndexArchive(bytes.NewReader(file))).ReadSegment(bytes.NewReader(file), 0)
+	requireSuccess(err)
+	deliveries = slices.DeleteFunc(deliveries, func(delivery evidence.Delivery) bool { return delivery.GetBatch() == nil })
+	kept, dropped := deliveries[0], weak.Make(&deliveries[len(deliveries)-1].GetBatch().Payload[0])
+	clear(deliveries)
+	if runtime.GC(); dropped.Value() != nil {
+		t.Error("the last payload of the segment is alive, expected only the first")
+	}
+	runtime.KeepAlive(kept)
 }

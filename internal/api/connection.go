@@ -3,6 +3,7 @@ package api
 import (
 	"context"
 	"crypto/tls"
+	"log/slog"
 	"net"
 	"net/http"
 	"slices"
@@ -43,15 +44,7 @@ func attachConnection(ctx context.Context, accepted net.Conn) context.Context {
 	return context.WithValue(ctx, connectionKey{}, unwrapConnection(accepted))
 }
 
-func unwrapConnection(accepted net.Conn) *connection {
-	if resumed, isResumed := accepted.(*resumedStream); isResumed {
-		accepted = resumed.duplexStream
-	}
-	if encrypted, isEncrypted := accepted.(*tls.Conn); isEncrypted {
-		accepted = encrypted.NetConn()
-	}
-	return accepted.(*connection)
-}
+func unwrapConnection(accepted net.Conn) *connection { return accepted.(*resumedStream).holder }
 
 func getConnection(request *http.Request) *connection {
 	return request.Context().Value(connectionKey{}).(*connection)
@@ -107,14 +100,25 @@ func (c *connection) Close() error {
 type limitedListener struct {
 	*net.TCPListener
 	connections, anonymousConnections *pool
+	// tlsConfig is nil without TLS.
+	tlsConfig *tls.Config
+	logger    *slog.Logger
 }
 
-func openListener(address string) (net.Listener, error) {
+// openListener takes a nil certificate without TLS.
+func openListener(address string, certificate *certificateLoader, logger *slog.Logger) (net.Listener, error) {
 	listener, err := net.Listen("tcp", address)
 	if err != nil {
 		return nil, err
 	}
-	return &limitedListener{listener.(*net.TCPListener), newPool(connectionLimits), newPool(anonymousConnectionLimits)}, nil
+	limited := &limitedListener{
+		TCPListener: listener.(*net.TCPListener), logger: logger,
+		connections: newPool(connectionLimits), anonymousConnections: newPool(anonymousConnectionLimits),
+	}
+	if certificate != nil {
+		limited.tlsConfig = newTLSConfig(certificate)
+	}
+	return limited, nil
 }
 
 // Accept closes each connection for which there is no slot. While it waits for one, later clients wait in the kernel's backlog.
@@ -128,7 +132,7 @@ func (l *limitedListener) Accept() (net.Conn, error) {
 		accepted.slot, accepted.anonymousSlot = l.connections.newLease(accepted), l.anonymousConnections.newLease(accepted)
 		if ctx := context.Background(); accepted.anonymousSlot.acquireUnits(ctx, 1) == nil && accepted.slot.acquireUnits(ctx, 1) == nil {
 			limitUnsentBytes(socket, progressSize)
-			return accepted, nil
+			return newStream(accepted, l.tlsConfig, l.logger), nil
 		}
 		accepted.Close()
 	}

@@ -20,21 +20,6 @@ type duplexStream interface {
 	CloseWrite() error
 }
 
-// resumedStream is a stream of which unread has been read, but not parsed.
-type resumedStream struct {
-	duplexStream
-	unread []byte
-}
-
-func (s *resumedStream) Read(buffer []byte) (int, error) {
-	if len(s.unread) == 0 {
-		return s.duplexStream.Read(buffer)
-	}
-	size := copy(buffer, s.unread)
-	s.unread = s.unread[size:]
-	return size, nil
-}
-
 // resumeListener accepts the detached connections that have a request, in the order of arrival.
 type resumeListener struct {
 	address net.Addr
@@ -86,10 +71,7 @@ func (l *resumeListener) detachConnection(response http.ResponseWriter, request 
 		holder.Close()
 		return
 	}
-	stream, wasResumed := hijacked.(*resumedStream)
-	if !wasResumed {
-		stream = &resumedStream{duplexStream: hijacked.(duplexStream)}
-	}
+	stream := hijacked.(*resumedStream)
 	pipelined, _ := buffers.Peek(buffers.Reader.Buffered()) // Buffered bytes cause no error.
 	stream.unread = slices.Concat(pipelined, stream.unread)
 	holder.beginWait()

@@ -17,13 +17,19 @@ import (
 // dialCrowdedServer starts a server with more than maxAttachedCount connections, and returns the last one.
 func dialCrowdedServer(t *testing.T, hasTLS bool) (*fixture, net.Conn) {
 	t.Helper()
+	return dialServer(t, hasTLS, maxAttachedCount)
+}
+
+// dialServer starts a server, and returns a connection that follows idleCount others.
+func dialServer(t *testing.T, hasTLS bool, idleCount int) (*fixture, net.Conn) {
+	t.Helper()
 	f, dial := newFixture(t), net.Dial
 	if hasTLS {
 		f.config.TLSCertificateFile, f.config.TLSKeyFile = filepath.Join(t.TempDir(), "certificate"), filepath.Join(t.TempDir(), "key")
 		dial = (&tls.Dialer{Config: f.installCertificate().Transport.(*http.Transport).TLSClientConfig}).Dial
 	}
 	f.startServer()
-	for range maxAttachedCount {
+	for range idleCount {
 		idle := requireValue(net.Dial("tcp", f.server.GetAddress()))(t)
 		t.Cleanup(func() { idle.Close() })
 	}

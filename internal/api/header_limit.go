@@ -1,6 +1,7 @@
 package api
 
 import (
+	"bytes"
 	"io"
 	"net"
 	"net/http"
@@ -16,6 +17,8 @@ type headerLimiter struct {
 	computeLimit func() int
 	// size counts the bytes of the socket since the last request. limit is the last result of computeLimit.
 	size, limit int
+	// lineCount counts the line ends that net/http has read since the last request.
+	lineCount int
 }
 
 const headerRefusal = "HTTP/1.1 431 Request Header Fields Too Large\r\nConnection: close\r\nContent-Length: 0\r\n\r\n"
@@ -58,6 +61,21 @@ func (l *headerLimiter) readSocket(socket net.Conn, buffer []byte) (int, error) 
 	readSize, err := socket.Read(buffer[:min(len(buffer), l.limit-l.size)])
 	l.size += readSize
 	return readSize, err
+}
+
+// limitLines returns the length of the prefix of data that net/http may read next, and counts its lines. Outside a header the limit
+// applies to each read, since net/http keeps the rest of one for the next request.
+func (l *headerLimiter) limitLines(data []byte) (size int) {
+	allowedCount, lineCount := maxHeaderLineCount-l.lineCount, bytes.Count(data, []byte{'\n'})
+	if size = len(data); lineCount > allowedCount {
+		for size, lineCount = 0, 0; lineCount < allowedCount; lineCount++ {
+			size += bytes.IndexByte(data[size:], '\n') + 1
+		}
+	}
+	if l.computeLimit != nil {
+		l.lineCount += lineCount
+	}
+	return size
 }
 
 // refuseRequest waits as net/http does, since closing a socket with unread input resets it before the client has read the status.

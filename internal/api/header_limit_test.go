@@ -1,8 +1,10 @@
 package api
 
 import (
+	"bufio"
 	"fmt"
 	"io"
+	"net"
 	"net/http"
 	"path/filepath"
 	"slices"
@@ -52,4 +54,38 @@ func TestHeaderLimitAppliesToEachRequestAndNotToItsBody(t *testing.T) {
 				response.StatusCode == http.StatusRequestHeaderFieldsTooLarge, paddingSize > baseHeaderSize)
 		}
 	}
+}
+
+func TestHeaderFieldsAreLimitedAndLinesOfABodyAreNot(t *testing.T) {
+	formatFields := func(count int) (fields string) {
+		for index := range count - 3 { // formatPublish adds three.
+			fields += fmt.Sprintf("%x:\r\n", index)
+		}
+		return fields
+	}
+	accepted := formatPublish("/v1/bulletins", formatFields(maxHeaderFieldCount), strings.Repeat("\n", 100_000)+`{"body": "text"}`)
+	// No refused header ends, so only a limit that applies during its reading can refuse it.
+	for name, requests := range map[string][]string{
+		"alone":     {"GET / HTTP/1.1\r\n" + formatFields(maxHeaderFieldCount+5)},
+		"pipelined": {accepted, accepted, "GET / HTTP/1.1\r\n" + formatFields(3*maxHeaderFieldCount)},
+	} {
+		for _, hasTLS := range []bool{false, true} {
+			t.Run(fmt.Sprint(name, ", TLS ", hasTLS), func(t *testing.T) {
+				_, socket := dialServer(t, hasTLS, 0)
+				requireValue(io.WriteString(socket, strings.Join(requests, "")))(t)
+				reader := bufio.NewReader(socket)
+				for range len(requests) - 1 {
+					expectResponse(t, reader, http.StatusCreated, `"body":"text"`)
+				}
+				expectResponse(t, reader, http.StatusRequestHeaderFieldsTooLarge, "")
+			})
+		}
+	}
+}
+
+func TestPlainRequestToATLSPortGetsTheReason(t *testing.T) {
+	socket := requireValue(net.Dial("tcp", newTLSFixture(t).startServer().server.GetAddress()))(t)
+	defer socket.Close()
+	requireValue(io.WriteString(socket, "GET / HTTP/1.1\r\nHost: node\r\n\r\n"))(t)
+	expectResponse(t, bufio.NewReader(socket), http.StatusBadRequest, "HTTP request to an HTTPS server")
 }

@@ -31,6 +31,9 @@ const (
 	// The header limit admits a cursor, an after parameter and checksums that list every member.
 	baseHeaderSize = 16 << 10
 	afterItemSize  = 256
+	// net/http takes about 100 bytes for a header field, however short it is. The request line and an empty one enclose the fields.
+	maxHeaderFieldCount = 100
+	maxHeaderLineCount  = maxHeaderFieldCount + 2
 
 	// maxPublishSize admits the largest content with every byte escaped as \u00XX.
 	maxPublishSize = 8 * evidence.MaxBodySize

@@ -4,7 +4,6 @@ package api
 import (
 	"cmp"
 	"context"
-	"crypto/tls"
 	"fmt"
 	"io"
 	"log/slog"
@@ -131,13 +130,10 @@ func NewServer(config Config) (*Server, error) {
 	if s.certificate, err = newCertificateLoader(config.TLSCertificateFile, config.TLSKeyFile, s.logger); err != nil {
 		return nil, err
 	}
-	if s.listener, err = openListener(config.ListenAddress); err != nil {
+	if s.listener, err = openListener(config.ListenAddress, s.certificate, s.logger); err != nil {
 		return nil, fmt.Errorf("api_listen: %w", err)
 	}
 	s.resumed = newResumeListener(s.listener.Addr())
-	if s.certificate != nil {
-		s.listener = tls.NewListener(s.listener, newTLSConfig(s.certificate))
-	}
 	return s, nil
 }
 
@@ -168,7 +164,7 @@ func (s *Server) Run(ctx context.Context) error {
 		WriteTimeout:      transferTimeout + defaultWaitTimeout,
 		IdleTimeout:       idleTimeout,
 		MaxHeaderBytes:    math.MaxInt32, // See headerLimiter.
-		ErrorLog:          newErrorLog(s.logger),
+		ErrorLog:          slog.NewLogLogger(s.logger.Handler(), slog.LevelWarn),
 	}
 	defer server.Close()
 	failure := make(chan error, 2)

@@ -81,6 +81,14 @@ func TestIDsAreNotJudgedByUnprovenLinks(t *testing.T) {
 	c.requireNoError(c.storeOlderLinks(sender, discarded[:5]))
 	sender.ignoresConflictReplies.Store(true)
 	c.startNode(sender)
+	// Once its peers run, the member replaces those links.
+	request := idRequest{Query: &idlookup.Query{MaxHeight: 5, IDs: []string{"kept-3"}}, part: sender.history.ListParts()[0]}
+	message, err := request.buildReply(t.Context())
+	c.requireNoError(err)
+	reply, err := idlookup.ParseReply(message[len(encodeBackfillPrefix(request.part)):])
+	if c.requireNoError(err); reply.SearchedHeight != 0 {
+		t.Errorf("a reply from unproven links has SearchedHeight %d, expected 0", reply.SearchedHeight)
+	}
 	for _, host := range c.hosts[1:] {
 		c.storeLinks(host, links)
 		c.startNode(host)
@@ -92,14 +100,6 @@ func TestIDsAreNotJudgedByUnprovenLinks(t *testing.T) {
 	}
 	if record := c.findSkippedRecord(sender, "lost-3"); record != nil {
 		t.Errorf("a discarded id has sequence %d, expected no record", record.Sequence)
-	}
-
-	request := idRequest{Query: &idlookup.Query{MaxHeight: 5, IDs: []string{"kept-3"}}, part: sender.history.ListParts()[0]}
-	message, err := request.buildReply(t.Context())
-	c.requireNoError(err)
-	reply, err := idlookup.ParseReply(message[len(encodeBackfillPrefix(request.part)):])
-	if c.requireNoError(err); reply.SearchedHeight != 0 {
-		t.Errorf("a reply from unproven links has SearchedHeight %d, expected 0", reply.SearchedHeight)
 	}
 }
 
