@@ -1,6 +1,8 @@
 package reconfig
 
 import (
+	"cmp"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"io"
@@ -8,12 +10,10 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
-	"slices"
 
 	"github.com/hillcrest-clearing/quorate/evidence"
 	"github.com/hillcrest-clearing/quorate/internal/history"
 	"github.com/hillcrest-clearing/quorate/internal/textfile"
-	"github.com/hillcrest-clearing/quorate/internal/wire"
 )
 
 // UnretainedDirectoryName is that of the directory, in the data directory, that receives those links. No node reads it.
@@ -30,100 +30,82 @@ func (u Unretained) getPath(roster *evidence.Roster) string {
 	return filepath.Join(u.DataDirectory, UnretainedDirectoryName, fmt.Sprintf("epoch-%d-%.8s", roster.Epoch, roster.GetDigest().String()))
 }
 
-// ExportTails writes an export of the bulletins that a recovery has given up, and that parts have.
+// errUnreadableLinks accompanies the exports of all other links.
+var errUnreadableLinks = errors.New("the node lacks some of their links, or cannot read them")
+
+// ExportTails writes exports of the bulletins that a recovery has given up, and that parts have.
 func (u Unretained) ExportTails(parts []*history.Part, logger *slog.Logger) {
+	adopted := parts[len(parts)-1].File
 	for _, part := range parts {
-		if part.File.GetSequenceFloor() == parts[len(parts)-1].File.GetSequenceFloor() {
-			return
+		// An empty file records that the exports are complete, so that no later start reads their links again.
+		markerPath := fmt.Sprintf("%s-floor-%d.complete", u.getPath(part.File.Roster), adopted.GetSequenceFloor())
+		if _, err := os.Stat(markerPath); err == nil || part.File.GetSequenceFloor() == adopted.GetSequenceFloor() {
+			continue
 		}
-		if path, err := u.ExportTail(part, part.GetRetainedHeads()); err != nil {
-			logger.Error("cannot export the bulletins that a recovery has given up: the next start tries again", "error", err)
-		} else if path != "" {
+		epoch := part.File.Roster.Epoch
+		paths, err := u.ExportTail(part, part.GetRetainedHeads(), adopted.ListLosses(epoch)...)
+		if err == nil && len(paths) > 0 {
+			err = textfile.Store(markerPath, nil)
+		}
+		for _, path := range paths {
 			logger.Warn("a recovery has given up bulletins that this node has: keep their export", "path", path)
+		}
+		if errors.Is(err, errUnreadableLinks) {
+			logger.Warn("the exports lack bulletins that a recovery has given up: the next start tries again",
+				"epoch", epoch, "error", err)
+		} else if err != nil {
+			logger.Error("cannot export the bulletins that a recovery has given up: the next start tries again",
+				"epoch", epoch, "error", err)
 		}
 	}
 }
 
-// ExportTail writes an export of the bulletins of part above retained, which is indexed by member.
-// It returns the path, or "" if there are none or the file exists.
-func (u Unretained) ExportTail(part *history.Part, retained []evidence.Position) (string, error) {
-	roster, heights := part.File.Roster, make([]uint64, len(retained))
-	for member, head := range part.Store.GetHeads() {
-		heights[member] = max(retained[member].Height, part.Store.GetSkippedHeight(member))
-		if head.Height <= heights[member] || head.LastSequence <= retained[member].LastSequence {
-			heights[member] = wire.SkipSender
+// ExportTail exports each readable bulletin of part that is above retained, which is indexed by member, or in losses.
+// An export has one range of each member, so there can be several. It returns their paths, and keeps a file that exists.
+func (u Unretained) ExportTail(part *history.Part, retained []evidence.Position, losses ...evidence.Loss) (paths []string, err error) {
+	runs, readError := findStoredRuns(part, listUnretainedRuns(part, retained, losses))
+	layers := arrangeLayers(runs)
+	for _, layer := range layers {
+		manifest := evidence.ExportManifest{Exporter: evidence.NoExporter}
+		for _, run := range layer {
+			manifest.Ranges = append(manifest.Ranges, run.sequences)
+		}
+		// A later recovery can give up more links of the same epoch. The count identifies only the export of whole tails.
+		path := fmt.Sprintf("%s-%d", u.getPath(part.File.Roster), manifest.CountBulletins())
+		if len(layers) > 1 || len(losses) > 0 || readError != nil {
+			path += fmt.Sprintf("-%.4x", sha256.Sum256(fmt.Append(nil, manifest.Ranges)))
+		}
+		if writeError := u.writeExport(path+".export", part, manifest, layer); writeError != nil {
+			err = errors.Join(err, writeError)
+		} else {
+			paths = append(paths, path+".export")
 		}
 	}
-	if slices.Min(heights) == wire.SkipSender {
-		return "", nil
+	return paths, cmp.Or(err, readError)
+}
+
+// writeExport does nothing if path exists. The export is unsigned unless NodeKey is in the roster of part: its links prove themselves.
+func (u Unretained) writeExport(path string, part *history.Part, manifest evidence.ExportManifest, layer []linkRun) error {
+	if _, err := os.Stat(path); !errors.Is(err, fs.ErrNotExist) {
+		return err
 	}
-	ranges, err := listRangesAbove(part, heights)
-	if err != nil {
-		return "", err
+	var signer evidence.Signer
+	for index, member := range part.File.Roster.Members {
+		if u.NodeKey != nil && member.NodeKey == u.NodeKey.GetPublicKey() {
+			manifest.Exporter, signer = index, u.NodeKey
+		}
 	}
 	var manifests []evidence.ExportManifest
 	for _, file := range part.File.ListEpochs() {
 		manifests = append(manifests, evidence.ExportManifest{Ranges: make([]evidence.SequenceRange, file.Roster.GetMemberCount())})
 	}
-	last := &manifests[len(manifests)-1]
-	var signer evidence.Signer
-	if last.Ranges, last.Exporter = ranges, evidence.NoExporter; u.NodeKey != nil {
-		signer = u.NodeKey
-		key := u.NodeKey.GetPublicKey()
-		last.Exporter = slices.IndexFunc(roster.Members, func(member evidence.Member) bool { return member.NodeKey == key })
-	}
-	// A later recovery can give up more links of the same epoch.
-	path := fmt.Sprintf("%s-%d.export", u.getPath(roster), last.CountBulletins())
-	if _, err := os.Stat(path); !errors.Is(err, fs.ErrNotExist) {
-		return "", err
-	} else if last.Exporter < 0 {
-		return "", fmt.Errorf("the node key is not in the roster of epoch %d, so it cannot sign its export", roster.Epoch)
-	}
-	return path, textfile.StoreFrom(path, func(output io.Writer) error {
+	manifests[len(manifests)-1] = manifest
+	return textfile.StoreFrom(path, func(output io.Writer) error {
 		return part.File.WriteExport(output, manifests, signer, func(index int, write func(evidence.Delivery) error) error {
 			if index < len(manifests)-1 {
 				return nil
 			}
-			return copyLinks(part, heights, write)
+			return copyLinks(part, layer, write)
 		})
 	})
-}
-
-// listRangesAbove returns the sequences of the links above heights.
-func listRangesAbove(part *history.Part, heights []uint64) ([]evidence.SequenceRange, error) {
-	ranges := make([]evidence.SequenceRange, len(heights))
-	for member, head := range part.Store.GetHeads() {
-		selected := slices.Repeat([]uint64{wire.SkipSender}, len(heights))
-		selected[member] = heights[member]
-		links, err := part.Store.ReadDeliveries(selected, 1)
-		if err != nil {
-			return nil, err
-		} else if len(links) == 0 {
-			continue
-		}
-		first := links[0].GetHead().LastSequence + 1
-		if batch := links[0].GetBatch(); batch != nil {
-			first = batch.FirstSequence
-		}
-		if first <= head.LastSequence {
-			ranges[member] = evidence.SequenceRange{First: first, Last: head.LastSequence}
-		}
-	}
-	return ranges, nil
-}
-
-// copyLinks passes the links above heights to write. It changes heights.
-func copyLinks(part *history.Part, heights []uint64, write func(evidence.Delivery) error) error {
-	for {
-		links, err := part.Store.ReadDeliveries(heights, wire.MaxSupplyBytes)
-		if err != nil || len(links) == 0 {
-			return err
-		}
-		for _, link := range links {
-			heights[link.Ready.Sender] = link.Ready.Height
-			if err := write(link); err != nil {
-				return err
-			}
-		}
-	}
 }
