@@ -6,6 +6,9 @@ import (
 	"github.com/hillcrest-clearing/quorate/evidence"
 )
 
+// maxWidthRatio is how many times wider than the holdover time a sample may be that moves it.
+const maxWidthRatio = 8
+
 // offsetRange bounds how far one time is ahead of another.
 type offsetRange struct{ low, high time.Duration }
 
@@ -79,6 +82,9 @@ func (c *contradiction) setAge(violatedOrigin Estimate, now time.Duration) {
 // recordContradiction starts the holdover or its probation, or extends that. The same rate error would recur within it.
 func (n *Node) recordContradiction(event contradiction, now time.Duration) {
 	holdover, isOnProbation := &n.holdover, n.holdover.isOnProbation(now)
+	// A step back to the holdover time ends a fault. After a gap in the samples, it may have ended long ago.
+	isOldRepair := holdover.isActive && now-n.track.last.EarliestAt > n.config.MaxRoundAge+2*n.source.pollPeriod &&
+		event.base.Project(now, n.config.Drift).Overlaps(event.offered)
 	if !holdover.isActive {
 		holdover.isActive, holdover.leapRange = true, n.computeLeapRangeSinceSample(now)
 		holdover.setOrigin(event, now, n.config.Drift)
@@ -93,9 +99,30 @@ func (n *Node) recordContradiction(event contradiction, now time.Duration) {
 	holdover.faultyUntil = max(holdover.faultyUntil, now+n.config.MaxRoundAge-max(0, event.age-n.source.pollPeriod))
 	holdover.isDrifting, holdover.driftingSince = true, now-max(event.age, n.config.MaxRoundAge)/2
 	n.restartSourceReturn(event, isOnProbation, now)
-	if event.isStep {
-		holdover.steppedUntil, holdover.isStepUnreported = now+n.config.MaxRoundAge, true
+	if n.applyAdoptedLeap(now); event.isStep {
 		n.resolveHoldoverLeap(event.offered, now)
+	}
+	if event.isStep && !isOldRepair {
+		holdover.steppedUntil, holdover.isStepUnreported = now+n.config.MaxRoundAge, true
+	}
+}
+
+// extendProbation keeps the holdover time on the counter while the samples are much wider than it. Their centers can move
+// far without a contradiction, as those of chronyd do for seconds after a step, and would take the holdover time along.
+func (n *Node) extendProbation(sample Sample, now time.Duration) {
+	holdover := &n.holdover
+	if !holdover.isActive {
+		return
+	}
+	base := n.getHoldoverTime(now)
+	maxWidth := maxWidthRatio*base.Project(now, n.config.Drift).GetWidth() + maxOffsetTolerance
+	if max(sample.GetClaimedWidth(), n.track.last.GetClaimedWidth()) <= maxWidth {
+		return
+	}
+	holdover.base, holdover.isSingleStep = base, false
+	holdover.probationEndsAt = max(holdover.probationEndsAt, now+n.config.MaxRoundAge)
+	if sample.GetClaimedWidth() <= maxWidth {
+		n.restartSourceReturn(contradiction{}, true, now)
 	}
 }
 
@@ -136,6 +163,7 @@ func (n *Node) updateHoldover(now time.Duration) {
 	if !n.hasRecentSample(now) {
 		return
 	}
+	n.applyAdoptedLeap(now)
 	holdover.isOutvoted = holdover.isOutvoted && missesEnvelope
 	if holdover.isOnProbation(now) {
 		n.measureOffset(now)

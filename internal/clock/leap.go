@@ -1,6 +1,7 @@
 package clock
 
 import (
+	"slices"
 	"time"
 
 	"github.com/hillcrest-clearing/quorate/evidence"
@@ -32,6 +33,14 @@ func findLeapShift(expected, actual evidence.Interval, leapRange time.Duration) 
 	return min(max(time.Duration(getMidpoint(actual)-getMidpoint(expected)).Round(time.Second), -leapRange), leapRange)
 }
 
+// isLeapAmbiguous reports whether actual overlaps expected under more than one whole number of seconds in [-leapRange, leapRange].
+func isLeapAmbiguous(expected, actual evidence.Interval, leapRange time.Duration) bool {
+	nearest := findLeapShift(expected, actual, leapRange)
+	return slices.ContainsFunc([]time.Duration{nearest - time.Second, nearest + time.Second}, func(shift time.Duration) bool {
+		return shift.Abs() <= leapRange && shiftInterval(expected, shift).Overlaps(actual)
+	})
+}
+
 // resolveEnvelope returns the envelope under the leap seconds that bring it nearest to interval, a time at now.
 func (n *Node) resolveEnvelope(interval evidence.Interval, now time.Duration) envelope {
 	expected := n.trusted.envelope.getEstimate().Project(now, n.config.Drift)
@@ -52,15 +61,40 @@ func (n *Node) computeLeapRangeSinceSample(now time.Duration) time.Duration {
 }
 
 // followLeapSecond shifts the track if the source has applied a leap second before sample. The envelope exposes a false one.
+// If sample is too wide to tell, the track drops the earlier samples, whose time scale is then unknown.
 func (n *Node) followLeapSecond(sample Sample, now time.Duration) {
 	expected, actual := n.track.run.getEstimate().Project(now, n.config.Drift), sample.Project(now, n.config.Drift)
-	if expected.Overlaps(actual) {
-		return
-	}
-	shift := findLeapShift(expected, actual, n.computeLeapRangeSinceSample(now))
-	if shift != 0 && (shift == n.track.last.getLeapStep() || shiftInterval(expected, shift).Overlaps(actual)) {
+	leapRange := n.computeLeapRangeSinceSample(now)
+	switch shift := findLeapShift(expected, actual, leapRange); {
+	case isLeapAmbiguous(expected, actual, leapRange):
+		n.track = sourceTrack{run: newEnvelope(sample.Estimate), last: sample, precise: sample.Estimate}
+	case expected.Overlaps(actual):
+	case shift != 0 && (shift == n.track.last.getLeapStep() || shiftInterval(expected, shift).Overlaps(actual)):
 		n.track.shiftTime(shift)
 	}
+}
+
+// applyAdoptedLeap moves the holdover time to the time scale of the rounds, once they have decided
+// each month's end. From then on, no step of the source counts as a leap second.
+func (n *Node) applyAdoptedLeap(now time.Duration) {
+	holdover, drift := &n.holdover, n.config.Drift
+	if holdover.leapRange == 0 || !n.trusted.envelope.isSet() || n.trusted.leapRange > 0 {
+		return
+	}
+	expected, adopted := n.getHoldoverTime(now).Project(now, drift), n.trusted.envelope.getEstimate().Project(now, drift)
+	if isLeapAmbiguous(expected, adopted, holdover.leapRange) {
+		return
+	}
+	if shift := findLeapShift(expected, adopted, holdover.leapRange); shiftInterval(expected, shift).Overlaps(adopted) {
+		holdover.shiftTime(shift)
+		holdover.offset = offsetRange{low: holdover.offset.low - shift, high: holdover.offset.high - shift}
+	}
+	holdover.leapRange = 0
+}
+
+// shiftTime follows a leap second.
+func (h *holdover) shiftTime(shift time.Duration) {
+	h.base, h.origin.interval = h.base.shiftTime(shift), shiftInterval(h.origin.interval, shift)
 }
 
 // resolveHoldoverLeap shifts the holdover time if a single step has ended a possible leap second from it.
@@ -153,7 +187,7 @@ func (n *Node) finishLeap(now time.Duration) {
 		if holdover := &n.holdover; holdover.isActive {
 			step := n.source.newest.getLeapStep()
 			n.track.shiftTime(step)
-			holdover.base, holdover.origin.interval = holdover.base.shiftTime(step), shiftInterval(holdover.origin.interval, step)
+			holdover.shiftTime(step)
 			holdover.leapRange += time.Second
 			if step != 0 {
 				known.checkpoints = nil

@@ -96,6 +96,7 @@ func (n *Node) trackSample(sample Sample, now time.Duration) {
 	}
 	if isChecked {
 		n.checkSample(sample, now)
+		n.extendProbation(sample, now)
 	}
 	kept, interval := track.precise.Project(now, drift), sample.Project(now, drift)
 	if !kept.Overlaps(interval) || interval.GetWidth() <= 2*kept.GetWidth() {
