@@ -16,10 +16,11 @@ var (
 
 func getTrueTime() time.Time { return trueOrigin.Add(time.Since(hostOrigin)) }
 
-// ntpServer serves the true time plus offset, and claims an error bound of 122 µs.
+// ntpServer serves the true time plus offset, and claims an error bound of 122 µs plus addedError.
 type ntpServer struct {
 	connection net.PacketConn
-	offset     atomic.Int64 // nanoseconds
+	offset     atomic.Int64  // nanoseconds
+	addedError atomic.Uint32 // units of 2^-16 s
 	isSilent   atomic.Bool
 }
 
@@ -45,9 +46,9 @@ func (s *ntpServer) serveRequests() {
 		}
 		timestamp := encodeNTPTime(getTrueTime().Add(time.Duration(s.offset.Load())))
 		reply := make([]byte, 48)
-		reply[0], reply[1], reply[3] = 4<<3|4, 1, 0xe2 // version 4, server mode, stratum 1, precision 2^-30 s
-		binary.BigEndian.PutUint32(reply[4:], 8)       // root delay, in units of 2^-16 s
-		binary.BigEndian.PutUint32(reply[8:], 4)       // root dispersion
+		reply[0], reply[1], reply[3] = 4<<3|4, 1, 0xe2               // version 4, server mode, stratum 1, precision 2^-30 s
+		binary.BigEndian.PutUint32(reply[4:], 8)                     // root delay, in units of 2^-16 s
+		binary.BigEndian.PutUint32(reply[8:], 4+s.addedError.Load()) // root dispersion
 		copy(reply[12:], "TEST")
 		copy(reply[24:], query[40:48])
 		for _, fieldOffset := range []int{16, 32, 40} { // reference, receive and transmit timestamps

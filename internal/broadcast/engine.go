@@ -69,6 +69,8 @@ type Output struct {
 	Unverified []*evidence.Certificate
 	// Verifications are less urgent. The caller runs each and calls HandleVerification.
 	Verifications []Verification
+	// NeedsSample asks the caller to query the time source, and to call HandleSample with or without a result.
+	NeedsSample bool
 }
 
 // Engine is one member's part of the protocol, from one start to the next.
@@ -76,8 +78,8 @@ type Engine struct {
 	View
 	nextTickAt time.Duration
 	tickCount  int
-	// writtenAt is when the write in progress started, or local.Never. syncTime and verifyTime are recent means.
-	writtenAt, syncTime, verifyTime time.Duration
+	// writtenAt is when the write in progress started, or local.Never. syncTime, sampleTime and verifyTime are recent means.
+	writtenAt, syncTime, sampleTime, verifyTime time.Duration
 	// pendingChains is nil, or the next result of TakeStoredChains.
 	pendingChains *Chains
 }
@@ -150,7 +152,10 @@ func (e *Engine) Tick(now Now) {
 		member := e.roles.member
 		member.Load.DecayAtTick()
 		e.nextTickAt = now.Counter + member.Timing.TickInterval
-		e.roles.election.RecordLocalTime(e.syncTime + 2*e.verifyTime)
+		if !now.IsSourceResponsive {
+			e.sampleTime = 0
+		}
+		e.roles.election.RecordLocalTime(max(e.syncTime, e.sampleTime) + 2*e.verifyTime)
 		e.roles.tick()
 		if e.tickCount++; e.tickCount%repeatTickCount != 0 {
 			return
@@ -195,6 +200,15 @@ func (e *Engine) HandleVerification(now Now, verification Verification, invalidM
 	e.applyInput(now, func() { verification.HandleResult(invalidMembers) })
 }
 
+// HandleSample answers each Output.NeedsSample from before the counter value requestedAt.
+// getLatest is the result of timekeeper.Keeper.QuerySource, which was called after that.
+func (e *Engine) HandleSample(now Now, requestedAt time.Duration, getLatest func(counterValue time.Duration) evidence.Time) {
+	e.applyInput(now, func() {
+		e.sampleTime = e.smoothLocalTime(e.sampleTime, now.Counter-requestedAt)
+		e.roles.voter.HandleSample(requestedAt, getLatest)
+	})
+}
+
 // RecordVerifyTime notes that verifying a block took elapsed, and would take cost on an idle
 // processor. It discounts costly blocks, with which a faulty relay could excuse its delays.
 func (e *Engine) RecordVerifyTime(elapsed, cost time.Duration) {
@@ -212,6 +226,7 @@ func (e *Engine) TakeOutput() Output {
 	return Output{
 		Messages: e.roles.member.TakeMessages(), Reads: e.roles.supplier.TakeReads(),
 		Unverified: e.roles.relay.TakeUnverified(), Verifications: e.roles.member.TakeVerifications(),
+		NeedsSample: e.roles.voter.TakeSampleRequest(),
 	}
 }
 

@@ -52,9 +52,9 @@ type driver struct {
 	hasStorageFailed atomic.Bool
 	// isSealed is set under the mutex, once no engine of this epoch votes any more.
 	isSealed atomic.Bool
-	// writeSignal wakes the goroutine that commits.
-	writeSignal chan struct{}
-	unverified  chan *evidence.Certificate
+	// writeSignal wakes the goroutine that commits, and sampleSignal the one that queries the time source.
+	writeSignal, sampleSignal chan struct{}
+	unverified                chan *evidence.Certificate
 
 	mutex sync.Mutex
 	// engine is nil while the disk is unusable.
@@ -82,6 +82,7 @@ func newDriver(node *Node, key evidence.PrivateKey) *driver {
 		key:             key,
 		relays:          admission.NoRelays,
 		writeSignal:     make(chan struct{}, 1),
+		sampleSignal:    make(chan struct{}, 1),
 		unverified:      make(chan *evidence.Certificate, unverifiedCapacity),
 		reachable:       make([]bool, node.roster.GetMemberCount()),
 		hasDuplicateKey: make([]bool, node.roster.GetMemberCount()),
@@ -97,6 +98,7 @@ func (d *driver) readNow() broadcast.Now {
 	now := broadcast.Now{Counter: d.node.counter.Read(), RoundTrip: d.node.timekeeper.GetQuorumRoundTrip()}
 	now.SuspendCount = d.node.counter.CountSuspends()
 	now.Time, now.HasTime = d.node.timekeeper.GetInterval()
+	now.IsSourceResponsive = d.node.timekeeper.IsSourceResponsive(now.Counter)
 	now.IsRoundOverdue, now.IsHostBusy = d.node.timekeeper.IsRoundOverdue(now.Counter), d.node.timekeeper.IsHostBusy(now.Counter)
 	return now
 }
@@ -119,6 +121,9 @@ func (d *driver) applyInput(input engineInput) {
 	d.isSending = d.isSending || shouldSend
 	d.mutex.Unlock()
 
+	if output.NeedsSample {
+		wait.SendSignal(d.sampleSignal)
+	}
 	for _, certificate := range output.Unverified {
 		d.unverified <- certificate
 	}
@@ -289,6 +294,18 @@ func (d *driver) runTimer(ctx context.Context) {
 			engine.SetDuplicateKeyReportCount(reportCount)
 			engine.Tick(now)
 		})
+	}
+}
+
+// runSampleRequests queries the time source for the waiting votes, while their locks are synced.
+func (d *driver) runSampleRequests(ctx context.Context) {
+	for {
+		if _, ok := wait.ForValue(ctx, d.sampleSignal); !ok {
+			return
+		}
+		requestedAt := d.node.counter.Read()
+		getLatest := d.node.timekeeper.QuerySource()
+		d.applyInput(func(engine *broadcast.Engine, now broadcast.Now) { engine.HandleSample(now, requestedAt, getLatest) })
 	}
 }
 

@@ -224,7 +224,7 @@ func (n *Node) run(ctx context.Context) error {
 	tasks := []func(context.Context){n.successors.runFetches}
 	if !n.settings.IsIdle {
 		group.Go(func() error { return n.timekeeper.Run(ctx) })
-		tasks = append(tasks, n.reportServiceState, n.runEngines, n.driver.runTimer, n.driver.runVerdicts,
+		tasks = append(tasks, n.reportServiceState, n.runEngines, n.driver.runTimer, n.driver.runVerdicts, n.driver.runSampleRequests,
 			n.publisher.RunBatching, n.supplier.serveFetches, n.repairs.Run, n.tree.runTimer,
 			n.checkpoints.runTicks, n.runRetention, n.runReleaseReviews,
 			n.runFileChecks, n.runScrubs, n.closer.runTicks, n.queries.supplier.serveFetches, n.backfiller.runTasks,

@@ -21,6 +21,8 @@ const (
 	kindTimeReply = 63 // nonce u64 | earliest i64 | latest i64
 
 	timeQuerySize, timeReplySize = 9, 25
+	// nonceFlagQuerySource in a nonce asks the peer to widen its reply to a new sample of its source.
+	nonceFlagQuerySource uint64 = 1 << 63
 )
 
 const (
@@ -41,12 +43,6 @@ var errUnconfirmed = fmt.Errorf("%w: too few peers confirm this node's time, so 
 // Invariant: the calls that share a check arrive before its nonce is drawn, so every honest reply contains
 // the true time of an instant during them. So does the hull of more replies than the sample's faultBound, whatever the counter does.
 type freezeCheck struct {
-	nonce uint64
-	// replies has the first reply of each sampled member. freezeChecker.mutex guards it.
-	replies map[int]evidence.Interval
-	// awaitsSource is true until this member's source has replied, if the check needs that. The same mutex guards it.
-	awaitsSource bool
-	hasReplies   chan struct{}
 	// done is closed once answer and err are set.
 	done   chan struct{}
 	answer Answer
@@ -58,10 +54,12 @@ type freezeChecker struct {
 	mutex sync.Mutex
 	// running is the last check that has started, and queued collects the calls that arrive after that. Either can be nil.
 	running, queued *freezeCheck
-	// sourceDemand asks pollSource for a query between the polls.
-	sourceDemand chan struct{}
 	// sample has the peers of the running check, which alone changes it.
 	sample *peerSample
+	// replies has each sampled member's first reply to nonce, which only the running check changes.
+	nonce      uint64
+	replies    map[int]evidence.Interval
+	hasReplies chan struct{}
 
 	// Only the running check uses the fields below.
 	queryBudget ratelimit.Bucket
@@ -70,7 +68,7 @@ type freezeChecker struct {
 }
 
 // ConfirmTime is GetTime with a result that is correct even if this machine has been frozen,
-// or its counter is outside the drift bound. It takes a round trip to the peers, and with f = 0 one to the source.
+// or its counter is outside the drift bound. It takes a round trip to the peers, and beside that one to the source.
 func (k *Keeper) ConfirmTime(ctx context.Context) (Answer, error) {
 	if _, err := k.GetTime(); err != nil {
 		return Answer{}, err
@@ -78,7 +76,7 @@ func (k *Keeper) ConfirmTime(ctx context.Context) (Answer, error) {
 	k.checker.mutex.Lock()
 	check := k.checker.queued
 	if check == nil {
-		check = &freezeCheck{replies: map[int]evidence.Interval{}, hasReplies: make(chan struct{}, 1), done: make(chan struct{})}
+		check = &freezeCheck{done: make(chan struct{})}
 		k.checker.queued = check
 		go k.runFreezeCheck(check, k.checker.running)
 	}
@@ -91,20 +89,22 @@ func (k *Keeper) ConfirmTime(ctx context.Context) (Answer, error) {
 	}
 }
 
-// ConfirmVoteTime returns nil once no later vote of this member can end before the call. It checks
-// only with f = 0, where the stamp rule tolerates no stale vote.
+// ConfirmVoteTime returns nil once the Earliest of this member's time has passed the true time of the call. No member
+// echoes a bulletin that was accepted after its own time, so however stale the votes are, the stamp of a
+// bulletin that is accepted next ends after the call. It checks only with f = 0, where the stamp rule tolerates no stale vote.
 func (k *Keeper) ConfirmVoteTime(ctx context.Context) error {
 	if k.config.Roster.GetFaultBound() > 0 {
 		return nil
 	}
 	confirmed, err := k.ConfirmTime(ctx)
-	if err != nil {
-		return err
-	}
-	own, err := k.GetTime()
-	if err == nil {
-		// The check can widen its answer by half, and a vote has the interval of GetTime.
-		time.Sleep(time.Duration(confirmed.Interval.Latest - own.Interval.Latest))
+	for err == nil {
+		var own Answer
+		if own, err = k.GetTime(); err != nil || own.Interval.Earliest >= confirmed.Interval.Latest {
+			break
+		}
+		if !wait.ForDuration(ctx, time.Duration(confirmed.Interval.Latest-own.Interval.Earliest)) {
+			err = errUnconfirmed
+		}
 	}
 	return err
 }
@@ -115,40 +115,79 @@ func (k *Keeper) runFreezeCheck(check, previous *freezeCheck) {
 		<-previous.done
 	}
 	time.Sleep(checker.queryBudget.GetDelay(k.config.Counter.Read(), queryBurst))
-	// With f = 0 the source is correct, and can be outside a freeze of the whole group. If it limits the rate, peers suffice.
-	awaitsSource := k.config.Roster.GetFaultBound() == 0 && (k.config.Roster.GetMemberCount() == 1 || k.allowsOnDemandQuery())
 	checker.mutex.Lock()
-	silentCount := 0
-	if previous != nil {
-		silentCount = max(0, checker.wave.sentCount-len(previous.replies))
-	}
-	checker.wave = queryWave{spareCount: k.computeSpareCount(silentCount)}
-	checker.sample.removeAllPeers()
-	checker.running, checker.queued, check.nonce, check.awaitsSource = check, nil, systemRandom{}.Uint64(), awaitsSource
+	checker.running, checker.queued = check, nil
 	checker.mutex.Unlock()
-	if awaitsSource {
-		checker.queryBudget.Charge(k.config.Counter.Read(), queryCost)
-		wait.SendSignal(checker.sourceDemand)
-	}
-	check.answer, check.err = k.awaitConfirmation(check)
+	check.answer, check.err = k.querySourceAndPeers()
 	close(check.done)
 }
 
-// awaitConfirmation returns the trusted time of an instant during the call, widened to the bounds from the replies to check.
+// querySourceAndPeers confirms the time with the peers, in case this machine was frozen, and with a source, in case they were too.
+// That is this member's own, or those of the peers if it is silent, wide or in disagreement.
+func (k *Keeper) querySourceAndPeers() (Answer, error) {
+	hasFaultBound := k.config.Roster.GetFaultBound() > 0
+	request, isRequested := k.requestSample()
+	if !isRequested {
+		return k.queryPeers(nonceFlagQuerySource)
+	}
+	if !hasFaultBound {
+		k.checker.queryBudget.Charge(request.requestedAt, queryCost)
+	}
+	if k.config.Roster.GetMemberCount() == 1 {
+		sample, err := k.waitForSample(request)
+		if err != nil {
+			return Answer{}, err
+		}
+		k.checker.replies[k.config.Self] = evidence.Interval{Earliest: sample.Earliest, Latest: sample.Latest}
+		return k.awaitConfirmation()
+	}
+	answer, err := k.queryPeers(0)
+	if err != nil {
+		return Answer{}, err
+	}
+	sample, err := k.waitForSample(request)
+	if hasFaultBound && (err != nil || !k.isSampleNear(sample, request, answer.Interval)) {
+		return k.queryPeers(nonceFlagQuerySource)
+	} else if err != nil {
+		return Answer{}, err
+	}
+	answer.Interval.Latest = max(answer.Interval.Latest, k.projectSample(sample, request.requestedAt).Latest)
+	return answer, nil
+}
+
+// isSampleNear reports whether sample overlaps the trusted time, and widens confirmed no more than a peer's reply may.
+func (k *Keeper) isSampleNear(sample clock.Sample, request sampleRequest, confirmed evidence.Interval) bool {
+	now := k.config.Counter.Read()
+	own, hasTime := k.GetInterval()
+	lead := time.Duration(k.projectSample(sample, request.requestedAt).Latest - confirmed.Latest)
+	return hasTime && k.projectSample(sample, now).Overlaps(own) && lead <= own.GetWidth()/2+now-request.requestedAt
+}
+
+// queryPeers draws a nonce with flags, and waits for the replies to it.
+func (k *Keeper) queryPeers(flags uint64) (Answer, error) {
+	checker := &k.checker
+	checker.mutex.Lock()
+	silentCount := max(0, checker.wave.sentCount-len(checker.replies))
+	checker.wave = queryWave{spareCount: k.computeSpareCount(silentCount)}
+	checker.sample.removeAllPeers()
+	clear(checker.replies)
+	checker.nonce = systemRandom{}.Uint64()&^nonceFlagQuerySource | flags
+	checker.mutex.Unlock()
+	return k.awaitConfirmation()
+}
+
+// awaitConfirmation returns the trusted time of an instant during the call, widened to the bounds from the replies.
 // It waits while a bound is further from its own than half of the width plus the time so far, so a lie adds little width.
-func (k *Keeper) awaitConfirmation(check *freezeCheck) (Answer, error) {
+func (k *Keeper) awaitConfirmation() (Answer, error) {
 	startedAt := k.config.Counter.Read()
 	first, err := k.GetTime()
 	if err != nil {
 		return Answer{}, err
 	}
 	deadline := startedAt + checkTimeout
-	if k.config.Roster.GetMemberCount() == 1 {
-		deadline += k.config.PollInterval
-	}
 	wave := &k.checker.wave
 	for now, queryAt := startedAt, startedAt; now < deadline; now = k.config.Counter.Read() {
-		bounds := k.computeConfirmedBounds(check)
+		bounds := k.computeConfirmedBounds()
 		answer, err := k.GetTime()
 		if err != nil {
 			return Answer{}, err
@@ -166,7 +205,7 @@ func (k *Keeper) awaitConfirmation(check *freezeCheck) (Answer, error) {
 				// A message can be lost, and a peer without trusted time does not reply.
 				*wave = queryWave{spareCount: k.computeSpareCount(wave.spareCount)}
 			}
-			if k.sendTimeQueries(check, wave, now); !wave.hasEnded {
+			if k.sendTimeQueries(wave, now); !wave.hasEnded {
 				continue
 			} else if wave.sentCount <= k.checker.sample.faultBound && k.config.Roster.GetMemberCount() > 1 {
 				break
@@ -174,7 +213,7 @@ func (k *Keeper) awaitConfirmation(check *freezeCheck) (Answer, error) {
 			queryAt = now + max(k.config.MaxRoundAge/16, k.checker.queryBudget.GetDelay(now, queryBurst))
 		}
 		select {
-		case <-check.hasReplies:
+		case <-k.checker.hasReplies:
 		case <-time.After(min(excess, queryAt-now)):
 		}
 	}
@@ -215,13 +254,13 @@ func (k *Keeper) SetProcessorDelay(delay time.Duration) { k.processorDelay.Store
 
 // sendTimeQueries continues wave with the next peers. It returns before the end as soon as new replies may
 // confirm the time. Where a round trip is shorter than the writes, that saves most of the spare queries.
-func (k *Keeper) sendTimeQueries(check *freezeCheck, wave *queryWave, now time.Duration) {
+func (k *Keeper) sendTimeQueries(wave *queryWave, now time.Duration) {
 	checker, sample := &k.checker, k.checker.sample
-	query := binary.BigEndian.AppendUint64([]byte{kindTimeQuery}, check.nonce)
+	query := binary.BigEndian.AppendUint64([]byte{kindTimeQuery}, checker.nonce)
 	for wave.visitedCount < len(sample.peers) && (wave.visitedCount < sample.size || wave.sentCount < sample.faultBound+wave.spareCount) {
 		checker.mutex.Lock()
 		peer := sample.getPeer(wave.visitedCount)
-		_, hasReplied := check.replies[peer]
+		_, hasReplied := checker.replies[peer]
 		checker.mutex.Unlock()
 		if wave.visitedCount++; hasReplied {
 			wave.sentCount++
@@ -230,7 +269,7 @@ func (k *Keeper) sendTimeQueries(check *freezeCheck, wave *queryWave, now time.D
 			checker.queryBudget.Charge(now, k.getQueryCost())
 		}
 		select {
-		case <-check.hasReplies:
+		case <-checker.hasReplies:
 			return
 		default:
 		}
@@ -238,17 +277,17 @@ func (k *Keeper) sendTimeQueries(check *freezeCheck, wave *queryWave, now time.D
 	wave.hasEnded = true
 }
 
-// computeConfirmedBounds returns the (f+1)-th greatest Earliest and the (f+1)-th smallest Latest of the replies
-// to check, for the sample's f, or all times if there are fewer. Replies are of different instants, so the result can be inverted.
-func (k *Keeper) computeConfirmedBounds(check *freezeCheck) evidence.Interval {
+// computeConfirmedBounds returns the (f+1)-th greatest Earliest and the (f+1)-th smallest Latest of the
+// replies, for the sample's f, or all times if there are fewer. Replies are of different instants, so the result can be inverted.
+func (k *Keeper) computeConfirmedBounds() evidence.Interval {
 	k.checker.mutex.Lock()
 	defer k.checker.mutex.Unlock()
 	faultBound := k.checker.sample.faultBound
-	if len(check.replies) <= faultBound || check.awaitsSource {
+	if len(k.checker.replies) <= faultBound {
 		return evidence.Interval{Latest: evidence.MaxReadingTime}
 	}
 	var earliest, latest []evidence.Time
-	for _, reply := range check.replies {
+	for _, reply := range k.checker.replies {
 		earliest, latest = append(earliest, reply.Earliest), append(latest, reply.Latest)
 	}
 	slices.Sort(earliest)
@@ -260,8 +299,13 @@ func (k *Keeper) computeConfirmedBounds(check *freezeCheck) evidence.Interval {
 func (k *Keeper) handleFreezeMessage(peer int, data []byte) error {
 	switch {
 	case data[0] == kindTimeQuery && len(data) == timeQuerySize:
-		if interval, hasTime := k.GetInterval(); hasTime {
-			k.config.SendSerially(peer, encodeTimeReply(binary.BigEndian.Uint64(data[1:]), interval))
+		if nonce := binary.BigEndian.Uint64(data[1:]); nonce&nonceFlagQuerySource == 0 {
+			k.sendTimeReply(peer, nonce, 0)
+		} else {
+			// The source's round trip must not delay the connection's other messages.
+			go func(arrivedAt time.Duration) {
+				k.sendTimeReply(peer, nonce, k.QuerySource()(arrivedAt))
+			}(k.config.Counter.Read())
 		}
 	case data[0] == kindTimeReply && len(data) == timeReplySize:
 		reader := codec.NewReader(data[1:])
@@ -273,37 +317,29 @@ func (k *Keeper) handleFreezeMessage(peer int, data []byte) error {
 	return nil
 }
 
+// sendTimeReply sends the trusted time, if there is one, widened to minLatest.
+func (k *Keeper) sendTimeReply(peer int, nonce uint64, minLatest evidence.Time) {
+	if interval, hasTime := k.GetInterval(); hasTime {
+		interval.Latest = max(interval.Latest, minLatest)
+		k.config.SendSerially(peer, encodeTimeReply(nonce, interval))
+	}
+}
+
 func encodeTimeReply(nonce uint64, interval evidence.Interval) []byte {
 	data := codec.AppendUint64([]byte{kindTimeReply}, nonce)
 	return codec.AppendUint64(codec.AppendUint64(data, uint64(interval.Earliest)), uint64(interval.Latest))
 }
 
-// recordTimeReply takes the time that member has read after it learned nonce. This member's is that of its source.
-func (k *Keeper) recordTimeReply(member int, nonce uint64, interval evidence.Interval) {
-	k.RecordPeerTime(member, interval.Earliest)
-	k.checker.mutex.Lock()
-	defer k.checker.mutex.Unlock()
-	check := k.checker.running
-	if check == nil || check.nonce != nonce {
+// recordTimeReply takes the time that peer has read after it learned nonce.
+func (k *Keeper) recordTimeReply(peer int, nonce uint64, interval evidence.Interval) {
+	k.RecordPeerTime(peer, interval.Earliest)
+	checker := &k.checker
+	checker.mutex.Lock()
+	defer checker.mutex.Unlock()
+	if _, hasReplied := checker.replies[peer]; checker.nonce != nonce || hasReplied || !checker.sample.isSampled[peer] {
 		return
 	}
-	isSource := member == k.config.Self
-	// A source can be much wider than trusted time, so it gives the bounds only where no peer does.
-	_, hasReplied := check.replies[member]
-	if !hasReplied && (k.checker.sample.isSampled[member] || k.config.Roster.GetMemberCount() == 1) {
-		check.replies[member] = interval
+	if checker.replies[peer] = interval; len(checker.replies) > checker.sample.faultBound {
+		wait.SendSignal(checker.hasReplies)
 	}
-	if check.awaitsSource = check.awaitsSource && !isSource; len(check.replies) > k.checker.sample.faultBound {
-		wait.SendSignal(check.hasReplies)
-	}
-}
-
-// getRunningNonce returns the nonce of the newest check, or 0 before the first.
-func (c *freezeChecker) getRunningNonce() uint64 {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	if c.running == nil {
-		return 0
-	}
-	return c.running.nonce
 }

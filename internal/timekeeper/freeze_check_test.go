@@ -14,6 +14,7 @@ import (
 
 	"github.com/hillcrest-clearing/quorate/evidence"
 	"github.com/hillcrest-clearing/quorate/internal/clock"
+	"github.com/hillcrest-clearing/quorate/internal/ratelimit"
 	"github.com/hillcrest-clearing/quorate/internal/testkit/testroster"
 	"github.com/hillcrest-clearing/quorate/internal/timesource"
 	"github.com/hillcrest-clearing/quorate/internal/wait"
@@ -39,6 +40,11 @@ type machine struct {
 	// sourceError is the result of ReadSample if it is not nil. sampleCount counts the calls.
 	sourceError error
 	sampleCount int
+	// The source answers after sourceDelay, lies by sourceOffset, and claims addedError beyond its usual error.
+	sourceDelay, sourceOffset, addedError time.Duration
+	// If sourceCost is not 0, the source drops the queries that exceed sourceBudget.
+	sourceCost   time.Duration
+	sourceBudget ratelimit.Bucket
 	// forgeTime, if not nil, gives both bounds of each time reply. Such a reply has no delay.
 	forgeTime func() evidence.Time
 }
@@ -77,17 +83,25 @@ func (m *machine) Read() time.Duration {
 
 func (*machine) CountSuspends() uint64 { return 0 }
 
-func (m *machine) ReadSample(context.Context) (clock.Sample, error) {
+func (m *machine) ReadSample(ctx context.Context) (clock.Sample, error) {
 	m.waitUntilResumed()
 	now, counterValue := readBubbleTime(), m.Read()
 	var err error
+	var delay, errorBound time.Duration
 	m.updateState(func() {
 		if m.sampleCount, err = m.sampleCount+1, m.sourceError; m.hasLocalSource {
 			now = evidence.Time(counterValue)
 		}
+		now, delay, errorBound = now.Add(m.sourceOffset), m.sourceDelay, 100*time.Microsecond+m.addedError
+		if !m.sourceBudget.TryCharge(counterValue, m.sourceCost, 8*m.sourceCost) {
+			delay = time.Hour
+		}
 	})
-	interval := evidence.Interval{Earliest: now.Add(-100 * time.Microsecond), Latest: now.Add(100 * time.Microsecond)}
-	return clock.Sample{Estimate: clock.NewEstimate(interval, counterValue, counterValue)}, err
+	if delay > 0 && !wait.ForDuration(ctx, delay) {
+		return clock.Sample{}, ctx.Err()
+	}
+	interval := evidence.Interval{Earliest: now.Add(-errorBound), Latest: now.Add(errorBound)}
+	return clock.Sample{Estimate: clock.NewEstimate(interval, counterValue, counterValue+delay)}, err
 }
 
 // transmitMessage returns after receiver has handled data. A message waits for the end of a freeze of either machine.
@@ -467,6 +481,30 @@ func TestHostClockRevealsCommonFreeze(t *testing.T) {
 	})
 }
 
+// The sources freeze too, and the host clock leads by less than MaxReadingWidth.
+func TestHostClockWidensTimeAfterShortCommonFreeze(t *testing.T) {
+	for _, length := range []time.Duration{time.Millisecond, 50 * time.Millisecond, 400 * time.Millisecond} {
+		synctest.Test(t, func(t *testing.T) {
+			machines := startMachines(t, 4)
+			updateMachines(machines, func(member *machine) { member.hasLocalSource, member.hasHostClock = true, true })
+			freezeMachines(machines, length)
+			for range 30 {
+				if vote, hasTime := machines[0].keeper.GetInterval(); !hasTime || vote.Latest < readBubbleTime() {
+					t.Fatalf("interval is %v after a freeze of %s, expected it to contain %s", vote, length, readBubbleTime())
+				}
+				machines[0].expectTime(t)
+				time.Sleep(100 * time.Millisecond)
+			}
+		})
+	}
+}
+
+func updateMachines(machines []*machine, update func(member *machine)) {
+	for _, member := range machines {
+		member.updateState(func() { update(member) })
+	}
+}
+
 // findLastStaleVote freezes frozenCount of 4 members for length, and returns the delay from their
 // resumption to the last interval of GetTime that ends too early, or -1. It checks the bound on the error.
 func findLastStaleVote(t *testing.T, frozenCount int, length time.Duration, hasLocalSource bool) (delay time.Duration) {
@@ -494,7 +532,7 @@ func findLastStaleVote(t *testing.T, frozenCount int, length time.Duration, hasL
 	return delay
 }
 
-// The bound of journal/bug-K80-common-freeze.md.
+// The bound of journal/bug-K80-common-freeze.md, for the votes that get no sample.
 func TestErrorAfterCommonFreezeIsBounded(t *testing.T) {
 	const pollInterval, maxRoundAge = 250 * time.Millisecond, 2 * time.Second
 	for frozenCount := 2; frozenCount <= 4; frozenCount++ {

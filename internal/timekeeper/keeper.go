@@ -38,7 +38,7 @@ type Config struct {
 	Broadcast func(message []byte)
 	// GetTimeFloor returns the greatest Stamp.Earliest in the archive, or 0.
 	GetTimeFloor func() evidence.Time
-	// ReadHostClock returns UTC, within the roster's MaxReadingWidth, from a clock that runs while this machine is frozen.
+	// ReadHostClock returns UTC from a clock that runs while this machine is frozen. No interval ends before that time.
 	ReadHostClock func() (evidence.Time, error)
 	// LogDirectory holds the synchronization log. It is created when needed.
 	LogDirectory string
@@ -59,6 +59,7 @@ type Keeper struct {
 	pastEpochs []pastRounds
 	logRounds  *roundSelector
 	checker    freezeChecker
+	requests   sampleRequests
 	peerTimes  peerTimes
 	stateFile  stateFile
 
@@ -115,7 +116,9 @@ func New(config Config) *Keeper {
 		Random:       rand.New(systemRandom{}),
 		PollInterval: config.PollInterval, MaxRoundAge: config.MaxRoundAge, Drift: clock.NewDrift(config.MaxDriftPPM),
 	}, keeper.timerDeadline)
-	keeper.checker.sourceDemand = make(chan struct{}, 1)
+	keeper.checker.replies, keeper.checker.hasReplies = map[int]evidence.Interval{}, make(chan struct{}, 1)
+	keeper.requests.signal = make(chan struct{}, 1)
+	keeper.requests.publishSample(clock.Sample{}, 0)
 	keeper.checker.sample = newPeerSample(config.Roster.GetMemberCount(), config.Self, config.Roster.GetFaultBound())
 	keeper.peerTimes.aheadAt = make([]time.Duration, config.Roster.GetMemberCount())
 	keeper.stateFile.isOutdated = make(chan struct{}, 1)

@@ -5,9 +5,9 @@ import (
 	"errors"
 	"time"
 
-	"github.com/hillcrest-clearing/quorate/evidence"
 	"github.com/hillcrest-clearing/quorate/internal/clock"
 	"github.com/hillcrest-clearing/quorate/internal/timesource"
+	"github.com/hillcrest-clearing/quorate/internal/wait"
 )
 
 // A query's timeout is the poll interval, within these bounds, so that a lost packet costs one poll.
@@ -22,7 +22,11 @@ func (k *Keeper) pollSource(ctx context.Context) {
 		if ctx.Err() != nil {
 			return
 		}
-		startedAt, nonce := k.config.Counter.Read(), k.checker.getRunningNonce()
+		startedAt, queryNumber := k.config.Counter.Read(), k.requests.startQuery()
+		if !isDue && k.config.Roster.GetFaultBound() > 0 {
+			k.runOptionalQuery(ctx, startedAt, queryNumber)
+			continue
+		}
 		sample, isStalled, err := k.querySource(ctx, timeout)
 		if ctx.Err() != nil {
 			return
@@ -37,13 +41,35 @@ func (k *Keeper) pollSource(ctx context.Context) {
 		if (isDue || err != nil) && (!isStalled || !isTooWide && !errors.Is(err, context.DeadlineExceeded)) {
 			k.recordPoll(sample, err, startedAt, isDue)
 		}
-		if err == nil && k.config.Roster.GetFaultBound() == 0 {
-			k.recordTimeReply(k.config.Self, nonce, evidence.Interval{Earliest: sample.Earliest, Latest: sample.Latest})
+		if !isStalled {
+			k.requests.isSourceResponsive.Store(elapsed <= sampleTimeout && k.allowsOnDemandQuery())
+		}
+		if err == nil {
+			if k.config.Roster.GetFaultBound() == 0 {
+				k.RecordPeerTime(k.config.Self, sample.Earliest)
+			}
+			k.requests.publishSample(sample, queryNumber)
 		}
 	}
 }
 
-// waitForPoll returns true once a regular or an early poll is due, and false if a freeze check demands a query or ctx ends first.
+// runOptionalQuery answers the requests of a member with f > 0. Only a kiss-of-death affects the polls.
+func (k *Keeper) runOptionalQuery(ctx context.Context, startedAt time.Duration, queryNumber uint64) {
+	k.requests.budget.Charge(startedAt, demandCost)
+	switch sample, isStalled, err := k.querySource(ctx, sampleTimeout); {
+	case err == nil:
+		k.requests.publishSample(sample, queryNumber)
+	case errors.Is(err, timesource.ErrRateLimited), errors.Is(err, timesource.ErrDenied):
+		k.recordPoll(sample, err, startedAt, false)
+		k.requests.isSourceResponsive.Store(false)
+	case isStalled:
+		wait.SendSignal(k.requests.signal)
+	default:
+		k.requests.recordOutcome(false, k.config.Counter.Read())
+	}
+}
+
+// waitForPoll returns true once a regular or an early poll is due, and false if a request demands a query or ctx ends first.
 func (k *Keeper) waitForPoll(ctx context.Context) bool {
 	for {
 		k.mutex.Lock()
@@ -56,8 +82,9 @@ func (k *Keeper) waitForPoll(ctx context.Context) bool {
 		}
 		select {
 		case <-time.After(min(delay, time.Second)):
-		case <-k.checker.sourceDemand:
+		case <-k.requests.signal:
 			if k.allowsOnDemandQuery() {
+				time.Sleep(k.requests.budget.GetDelay(k.config.Counter.Read(), demandBurst))
 				return false
 			}
 		case <-ctx.Done():
@@ -69,8 +96,15 @@ func (k *Keeper) waitForPoll(ctx context.Context) bool {
 // allowsOnDemandQuery reports whether the source gives samples, and is not known to limit the rate.
 func (k *Keeper) allowsOnDemandQuery() bool {
 	k.mutex.Lock()
+	hasFailed := k.sourceError != nil
+	k.mutex.Unlock()
+	return !hasFailed && !k.isRateLimited()
+}
+
+func (k *Keeper) isRateLimited() bool {
+	k.mutex.Lock()
 	defer k.mutex.Unlock()
-	return k.sourceError == nil && k.polls.getPeriod(k.config.Counter.Read()) <= maxOnDemandInterval
+	return k.polls.getPeriod(k.config.Counter.Read()) > maxOnDemandInterval
 }
 
 // querySource reads one sample. isStalled is true if this process did not run at the middle or the end of timeout.

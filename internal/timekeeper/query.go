@@ -52,6 +52,8 @@ func (k *Keeper) GetTime() (Answer, error) {
 	if lead := time.Duration(hostTime - answer.Interval.Latest); err == nil && lead > k.config.Roster.Limits.MaxReadingWidth {
 		return Answer{}, fmt.Errorf("%w: host_clock_device is %s ahead of the trusted time, expected at most max_reading_width: "+
 			"this machine has been frozen, or the device does not give UTC", clock.ErrUnavailable, lead)
+	} else if err == nil && lead > 0 {
+		answer.Interval.Latest = hostTime
 	}
 	return answer, err
 }

@@ -33,6 +33,8 @@ type Now struct {
 	// Time is the trusted time if HasTime.
 	Time    evidence.Interval
 	HasTime bool
+	// IsSourceResponsive is true while the caller can get a sample of the time source for each block.
+	IsSourceResponsive bool
 	// IsRoundOverdue is true while the time round that should renew Time is late. It affects only pacing.
 	IsRoundOverdue bool
 	// IsHostBusy is true in a large group while this member is short of processors. It affects only pacing.

@@ -29,9 +29,11 @@ type Voter struct {
 	limits []senderLimits
 	// finisherRates pays for the locks of any sender that a peer gets without a privilege.
 	finisherRates *ratelimit.FairShare
-	// pending are the votes that wait for a sync or for their round, oldest first.
+	// pending are the votes that wait for a sync, a sample or their round, oldest first.
 	pending  []*pendingVote
 	deadline time.Duration
+	// needsSample is the result of TakeSampleRequest.
+	needsSample bool
 	// chain is scratch space.
 	chain []*evidence.Link
 
@@ -47,6 +49,10 @@ type pendingVote struct {
 	// A bulletin that is published after the delivery of another thus has the later interval.
 	dueAt    evidence.Time
 	isSynced bool
+	// awaitsSample is true until the source has given sourceLatest, a bound on the time at the counter value arrivedAt, or has failed to.
+	awaitsSample bool
+	sourceLatest evidence.Time
+	arrivedAt    time.Duration
 	// isOfEarlierTerm is true if a term has started since the arrival.
 	isOfEarlierTerm bool
 }
@@ -88,9 +94,30 @@ func (v *Voter) HandleBlock(block *wire.Block) {
 			added.dueAt = max(added.dueAt, lock.Stamp.Latest)
 		}
 	}
+	if len(block.Proposed) > 0 && member.Now.IsSourceResponsive {
+		added.awaitsSample, added.arrivedAt, v.needsSample = true, member.Now.Counter, true
+	}
 	v.limitPendingVotes(block.Header.Relay)
 	v.pending = append(v.pending, added)
 	v.state.writes.RunAfterSync(func() { added.isSynced = true })
+}
+
+// TakeSampleRequest reports whether a vote has begun to wait for HandleSample since the last call.
+func (v *Voter) TakeSampleRequest() (needsSample bool) {
+	needsSample, v.needsSample = v.needsSample, false
+	return needsSample
+}
+
+// HandleSample releases the votes on the blocks that had arrived by the counter value requestedAt. After a freeze of more
+// than f machines their trusted time is stale, and would certify a stamp that ends early. getLatest gives the source's bound, or 0.
+func (v *Voter) HandleSample(requestedAt time.Duration, getLatest func(counterValue time.Duration) evidence.Time) {
+	for _, pending := range v.pending {
+		if pending.awaitsSample && pending.arrivedAt <= requestedAt {
+			// It suffices that the vote is late for the stamp. So it still counts in the quorum if the source is far ahead.
+			stampEnd := pending.block.Round.Add(v.state.member.Roster.Limits.StampWindow)
+			pending.awaitsSample, pending.sourceLatest = false, min(getLatest(pending.arrivedAt), stampEnd.Add(1))
+		}
+	}
 }
 
 // limitPendingVotes makes room for one more vote for relay. A relay that has sent further blocks does not need the oldest.
@@ -124,7 +151,7 @@ func (v *Voter) Run() {
 	v.pushReplacements()
 	v.pending = slices.DeleteFunc(v.pending, func(pending *pendingVote) bool {
 		switch remaining := time.Duration(pending.dueAt - now.Time.Earliest); {
-		case !pending.isSynced:
+		case !pending.isSynced || pending.awaitsSample:
 			return false
 		case !v.CanVote(pending.block.Round):
 		case remaining > 0:
@@ -160,6 +187,7 @@ func (v *Voter) castVote(pending *pendingVote) {
 	if len(rivals) > 0 {
 		member.Send(block.Header.Relay, &wire.Supply{Purpose: wire.PurposePush, Locks: rivals})
 	}
+	pending.vote.Interval.Latest = max(pending.vote.Interval.Latest, pending.sourceLatest)
 	member.Roster.SignVote(block.Digest, &pending.vote, member.Signer)
 	v.VoteCount++
 	v.ports.PassVote(block.Header.Relay, &wire.Vote{BlockDigest: block.Digest, Vote: pending.vote})
