@@ -3,10 +3,12 @@ package client
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 
 	"github.com/hillcrest-clearing/quorate/evidence"
+	"github.com/hillcrest-clearing/quorate/internal/chainproof"
 	"github.com/hillcrest-clearing/quorate/internal/linkorder"
 	"github.com/hillcrest-clearing/quorate/internal/upstream"
 )
@@ -150,9 +152,9 @@ func (c *epochChains) fetchLinks(ctx context.Context, node *upstream.Connection)
 	}
 	if slices.Min(heights) != linkorder.SkipSender {
 		links, err := node.FetchLinks(ctx, c.roster, heights)
-		if err != nil {
+		if err != nil && !errors.Is(err, chainproof.ErrTraceUnfinished) { // A long trace takes several fetches, and is no failure.
 			return err
-		} else if !c.holdLinks(links, heights) {
+		} else if err == nil && !c.holdLinks(links, heights) {
 			return fmt.Errorf("the node's links of epoch %d do not continue the chains that a quorum has signed", c.roster.Epoch)
 		}
 	}

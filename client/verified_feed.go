@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/hillcrest-clearing/quorate/evidence"
+	"github.com/hillcrest-clearing/quorate/internal/chainproof"
 	"github.com/hillcrest-clearing/quorate/internal/upstream"
 	"github.com/hillcrest-clearing/quorate/internal/wait"
 )
@@ -35,6 +36,7 @@ type verifiedFeed struct {
 	file     *evidence.RosterFile
 	attested attestedHeads
 	records  recordBuilder
+	tracer   chainproof.Tracer
 	// chains is nil before the first epoch of file is entered.
 	chains *epochChains
 	// proof is that of the last attestation that the sent lines cover.
@@ -43,9 +45,11 @@ type verifiedFeed struct {
 }
 
 func newVerifiedFeed(options *SubscribeOptions, nodes *failover) *verifiedFeed {
-	return &verifiedFeed{
+	f := &verifiedFeed{
 		nodes: nodes, timeoutShifts: make([]int, len(nodes.nodes)), file: options.Roster.GetAdopted(), records: newRecordBuilder(*options),
 	}
+	f.tracer.GetRosterFile = func() *evidence.RosterFile { return f.file }
+	return f
 }
 
 func (f *verifiedFeed) getConnection() *upstream.Connection {
@@ -53,7 +57,7 @@ func (f *verifiedFeed) getConnection() *upstream.Connection {
 	openResponse := func(ctx context.Context, path string, parameters url.Values) (io.ReadCloser, error) {
 		return node.openDownload(ctx, path, parameters, nil, scanTimeouts)
 	}
-	return &upstream.Connection{OpenResponse: openResponse, DropsCoveredCertificates: true}
+	return &upstream.Connection{OpenResponse: openResponse, DropsCoveredCertificates: true, Tracer: &f.tracer}
 }
 
 // limitRequest bounds a whole request, since a faulty node can send a little at a time.

@@ -11,6 +11,7 @@ import (
 	"github.com/hillcrest-clearing/quorate/client"
 	"github.com/hillcrest-clearing/quorate/evidence"
 	"github.com/hillcrest-clearing/quorate/internal/attestation"
+	"github.com/hillcrest-clearing/quorate/internal/chainproof"
 	"github.com/hillcrest-clearing/quorate/internal/checkpoint"
 	"github.com/hillcrest-clearing/quorate/internal/codec"
 	"github.com/hillcrest-clearing/quorate/internal/history"
@@ -76,6 +77,27 @@ func (s *Server) handleGetHeights(response http.ResponseWriter, _ *http.Request,
 		}
 		body = codec.AppendUint64(body, height)
 	}
+	writeBody(response, http.StatusOK, binaryContentType, body)
+	return nil
+}
+
+// handleGetEntries writes the encoding of chainproof.AppendEntries.
+func (s *Server) handleGetEntries(response http.ResponseWriter, request *http.Request, query *parameters) error {
+	part, err := query.readPart()
+	if err != nil {
+		return err
+	}
+	firstHeights, lastHeights := query.readPerMember("first", part.File.Roster), query.readPerMember("last", part.File.Roster)
+	if query.err != nil {
+		return query.err
+	}
+	reader := part.Store.NewLinkReader()
+	body := chainproof.AppendEntries(nil, firstHeights, lastHeights, func(sender int, height uint64) *evidence.Link {
+		if link, err := reader.ReadUncheckedLink(request.Context(), sender, height); err == nil {
+			return link.Link
+		}
+		return nil
+	})
 	writeBody(response, http.StatusOK, binaryContentType, body)
 	return nil
 }

@@ -53,24 +53,50 @@ func ParseQuery(roster *evidence.Roster, data []byte) (*Query, error) {
 	return query, reader.Finish()
 }
 
-// AppendReply appends the KindReply to q. A span ends at its first unreadable link.
-// The reads descend by stamp across the senders, since adjacent links share a segment of an archive file.
+// AppendReply appends the KindReply to q.
 //
 // unforkedSince is 0, or a time since which this member knows that the group was not rolled back. No link
 // that was confirmed after it is on a discarded branch, so the member vouches for such links without a read.
 func (q *Query) AppendReply(buffer []byte, unforkedSince evidence.Time, readLink ReadFunc) []byte {
-	vouches := isCovered(q.confirmedSince, unforkedSince)
 	buffer = codec.AppendUint64(codec.AppendUint64(append(buffer, KindReply), q.nonce), uint64(unforkedSince))
+	if isCovered(q.confirmedSince, unforkedSince) {
+		return appendSpans(buffer, nil, readLink)
+	}
+	return appendSpans(buffer, q.spans, readLink)
+}
+
+// AppendEntries appends a list of the first ready entries of each sender from its item of lastHeights down to that of firstHeights.
+// It skips a sender whose first height is 0 or above its last one.
+func AppendEntries(buffer []byte, firstHeights, lastHeights []uint64, readLink ReadFunc) []byte {
+	var spans []span
+	for sender, first := range firstHeights {
+		if first > 0 && first <= lastHeights[sender] {
+			spans = append(spans, span{sender: sender, first: first, last: lastHeights[sender]})
+		}
+	}
+	return appendSpans(buffer, spans, readLink)
+}
+
+// ReadEntries reads the encoding of AppendEntries. It verifies no signature, since only the digests count.
+func ReadEntries(roster *evidence.Roster, reader *codec.Reader) []*evidence.Ready {
+	return codec.ReadList(reader, "ready entry", 2*roster.GetMemberCount()+maxTraceLength, func() *evidence.Ready {
+		return evidence.ReadEntryOf[*evidence.Ready](roster, reader)
+	})
+}
+
+// appendSpans appends a list of ready entries. A span ends at its first unreadable link.
+// The reads descend by stamp across the senders, since adjacent links share a segment of an archive file.
+func appendSpans(buffer []byte, spans []span, readLink ReadFunc) []byte {
 	type cursor struct {
 		span
 		stamp evidence.Time
 	}
 	var cursors []*cursor
-	for _, each := range q.spans {
+	for _, each := range spans {
 		cursors = append(cursors, &cursor{span: each, stamp: math.MaxInt64})
 	}
 	var entries []evidence.Entry
-	for !vouches && len(cursors) > 0 && len(entries) < len(q.spans)+maxTraceLength {
+	for len(cursors) > 0 && len(entries) < len(spans)+maxTraceLength {
 		next := slices.MaxFunc(cursors, func(a, b *cursor) int { return cmp.Compare(a.stamp, b.stamp) })
 		link := readLink(next.sender, next.last)
 		if link != nil {
@@ -94,8 +120,6 @@ type reply struct {
 func parseReply(roster *evidence.Roster, peer int, data []byte) (reply, error) {
 	reader := codec.NewReader(data[1:])
 	parsed := reply{peer: peer, nonce: reader.ReadUint64(), unforkedSince: evidence.Time(reader.ReadUint64())}
-	parsed.entries = codec.ReadList(reader, "ready entry", 2*roster.GetMemberCount()+maxTraceLength, func() *evidence.Ready {
-		return evidence.ReadEntryOf[*evidence.Ready](roster, reader)
-	})
+	parsed.entries = ReadEntries(roster, reader)
 	return parsed, reader.Finish()
 }

@@ -15,6 +15,7 @@ import (
 
 	"github.com/hillcrest-clearing/quorate/evidence"
 	"github.com/hillcrest-clearing/quorate/internal/attestation"
+	"github.com/hillcrest-clearing/quorate/internal/chainproof"
 	"github.com/hillcrest-clearing/quorate/internal/checkpointstore"
 	"github.com/hillcrest-clearing/quorate/internal/config"
 	"github.com/hillcrest-clearing/quorate/internal/counter"
@@ -41,6 +42,7 @@ type Follower struct {
 	session      atomic.Pointer[session]
 	attestations attestation.Batcher
 	freshness    freshness
+	tracer       chainproof.Tracer
 	// hasStorageFailed is true from a failed write until all stores are recovered.
 	hasStorageFailed atomic.Bool
 
@@ -66,6 +68,10 @@ func Open(settings *config.Node, source counter.Counter, logger *slog.Logger) (*
 	}
 	f := &Follower{settings: settings, logger: logger, history: opened, recovered: map[*history.Part]bool{}}
 	f.freshness.counter, f.freshness.history, f.attestations.Collect = source, opened, f.collectAttestation
+	f.tracer.GetRosterFile = f.GetRosterFile
+	f.tracer.ListStored = func(ctx context.Context, epoch uint64, sender int, height uint64) []evidence.Position {
+		return opened.ListParts()[epoch-1].ListTrustedLinks(ctx, sender, height)
+	}
 	for _, item := range settings.ListUpstreams() {
 		f.upstreams = append(f.upstreams, &upstreamState{Upstream: item})
 	}

@@ -134,6 +134,13 @@ func (f *Follower) fetchAttestedLinks(current *session, target *attested) error 
 		if err != nil {
 			return err
 		}
+		for _, link := range links {
+			if head := target.GetHead(link.Ready.Sender); link.Ready.Height == head.Height && link.Ready.Digest != head.Digest {
+				f.held = linkorder.NewQueue(len(tips))
+				return fmt.Errorf("the upstream's link of %s at height %d is not the one that a quorum attests",
+					part.File.Roster.Members[link.Ready.Sender].Name, head.Height)
+			}
+		}
 		f.held.RecordRandomReply(links)
 		for _, link := range links {
 			if sender := link.Ready.Sender; !f.held.IsFull(sender) && link.Extends(tips[sender]) {

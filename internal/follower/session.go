@@ -84,6 +84,7 @@ func (f *Follower) runSession(ctx context.Context, target *upstreamState) error 
 		return err
 	}
 	defer opened.transport.CloseIdleConnections()
+	opened.Tracer = &f.tracer
 	ctx, end := context.WithCancelCause(ctx)
 	current := &session{connection: opened, upstream: target, ctx: ctx, end: end}
 	f.session.Store(current)

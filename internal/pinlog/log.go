@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/hillcrest-clearing/quorate/evidence"
+	"github.com/hillcrest-clearing/quorate/internal/chainproof"
 	"github.com/hillcrest-clearing/quorate/internal/codec"
 	"github.com/hillcrest-clearing/quorate/internal/textfile"
 )
@@ -62,20 +63,10 @@ type Log struct {
 // Open returns the log of epoch in directory, which the first Add creates. file has that epoch and the later ones.
 func Open(directory string, file *evidence.RosterFile, epoch uint64) *Log {
 	l := &Log{directory: directory, closing: file.FindClosing(epoch)}
-	l.isForgeable = l.closing != nil && canForgeQuorum(file.FindEpoch(epoch).Roster, file.GetAdopted().Roster)
+	l.isForgeable = chainproof.IsForgeable(file, epoch)
 	l.getPinnedCount = sync.OnceValue(l.findPinnedCount)
 	l.root.Store(new(l.readRoot()))
 	return l
-}
-
-func canForgeQuorum(roster, current *evidence.Roster) bool {
-	retiredCount := 0
-	for _, member := range roster.Members {
-		if index, isMember := current.FindMember(member.Name); !isMember || current.Members[index].NodeKey != member.NodeKey {
-			retiredCount++
-		}
-	}
-	return retiredCount+current.GetFaultBound() >= roster.GetQuorumSize()
 }
 
 // GetRoot returns that of the tree, or zero if it is empty. It does not block.

@@ -3,6 +3,7 @@ package upstream
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/rand"
 	"encoding/binary"
@@ -16,6 +17,8 @@ import (
 
 	"github.com/hillcrest-clearing/quorate/evidence"
 	"github.com/hillcrest-clearing/quorate/internal/attestation"
+	"github.com/hillcrest-clearing/quorate/internal/chainproof"
+	"github.com/hillcrest-clearing/quorate/internal/codec"
 	"github.com/hillcrest-clearing/quorate/internal/wire"
 )
 
@@ -32,6 +35,8 @@ type Connection struct {
 	// DropsCoveredCertificates is for a caller that keeps no evidence. In a frame of a two-phase epoch, only each sender's last link
 	// then has its certificate, which confirms the ancestors too.
 	DropsCoveredCertificates bool
+	// Tracer proves the results of FetchLinks. The connections of one reader share it.
+	Tracer *chainproof.Tracer
 
 	transferCount atomic.Int32
 }
@@ -151,6 +156,7 @@ func readFrame(body io.Reader, size, maxSize int64) ([]byte, error) {
 }
 
 // FetchLinks returns verified links above heights, at least one.
+// Where retired keys can sign certificates, their digests lead to the closing.
 func (c *Connection) FetchLinks(ctx context.Context, roster *evidence.Roster, heights []uint64) (links []evidence.Delivery, _ error) {
 	c.transferCount.Add(1)
 	defer c.transferCount.Add(-1)
@@ -159,10 +165,22 @@ func (c *Connection) FetchLinks(ctx context.Context, roster *evidence.Roster, he
 		links = append([]evidence.Delivery{}, frame...)
 		return isFirst
 	})
-	if err == nil && len(links) == 0 {
-		err = fmt.Errorf("the upstream has none of the missing links of epoch %d", roster.Epoch)
+	if err != nil {
+		return nil, err
+	} else if len(links) == 0 {
+		return nil, fmt.Errorf("the upstream has none of the missing links of epoch %d", roster.Epoch)
 	}
-	return links, err
+	fetchEntries := func(ctx context.Context, firstHeights, lastHeights []uint64) ([]*evidence.Ready, error) {
+		data, err := c.FetchBody(ctx, "/v1/evidence/entries",
+			url.Values{"epoch": {fmt.Sprint(roster.Epoch)}, "first": {formatList(firstHeights)}, "last": {formatList(lastHeights)}})
+		reader := codec.NewReader(data)
+		entries := chainproof.ReadEntries(roster, reader)
+		return entries, cmp.Or(err, reader.Finish())
+	}
+	if err := c.Tracer.ProveLinks(ctx, roster, heights, links, fetchEntries); err != nil {
+		return nil, err
+	}
+	return links, nil
 }
 
 // FetchFreshAttestation is FetchAttestation for a new nonce, and so proves that a quorum runs roster's epoch during the call.
