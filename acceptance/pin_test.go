@@ -23,16 +23,7 @@ func TestNewHostRegainsThePinnedEvidenceOfRetiredKeys(t *testing.T) {
 		}
 		return true
 	})
-	for index := 2; index < 4; index++ {
-		retired := c.nodes[index]
-		c.nodes[index] = newHost(t, retired.name, "roster", "new-key", "--from", retired.directory)
-		successor := signSuccessor(t, first, listKeyDirectories(c.nodes...), "--replace", c.nodes[index].getPath("member.json"))
-		c.nodes[index].installRoster(t, successor)
-		startNodes(t, c.nodes[index])
-		applyRoster(t, first, successor)
-		waitForEpoch(t, index, c.nodes...)
-		killNodes(retired)
-	}
+	retireLastKeys(t, c)
 	last, path := c.nodes[3], filepath.Join(t.TempDir(), "evidence")
 	runCommand(t, 0, last.addConnectionFlags("roster", "fetch", "--output", c.rosterPath)...)
 	exportAndReport := func(flags ...string) string {
@@ -59,4 +50,19 @@ func TestNewHostRegainsThePinnedEvidenceOfRetiredKeys(t *testing.T) {
 		return strings.Contains(report, `"pinned":true`) && strings.Contains(report, `"bulletin_count":1,`)
 	})
 	checkBothVerifiers(t, c.rosterPath, path)
+}
+
+// retireLastKeys moves the last two of 4 members to new hosts and keys, in epochs 2 and 3.
+func retireLastKeys(t *testing.T, c *cluster) {
+	t.Helper()
+	for index := 2; index < 4; index++ {
+		retired := c.nodes[index]
+		c.nodes[index] = newHost(t, retired.name, "roster", "new-key", "--from", retired.directory)
+		successor := signSuccessor(t, c.nodes[0], listKeyDirectories(c.nodes...), "--replace", c.nodes[index].getPath("member.json"))
+		c.nodes[index].installRoster(t, successor)
+		startNodes(t, c.nodes[index])
+		applyRoster(t, c.nodes[0], successor)
+		waitForEpoch(t, index, c.nodes...)
+		killNodes(retired)
+	}
 }

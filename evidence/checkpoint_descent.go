@@ -52,7 +52,7 @@ func (p *ExportPart) listUnconnected(start *Checkpoint) (unconnected []SenderRan
 		}
 		isConnected := start == end && p.closing != nil && digest == p.closing.Heads[sender].Digest ||
 			start != end && end.Digests != nil && digest == end.Digests[sender]
-		sequences := SequenceRange{First: p.earlierSequences[name] + 1, Last: start.Lengths[sender].LastSequence}
+		sequences := SequenceRange{First: p.startSequences[sender] + 1, Last: start.Lengths[sender].LastSequence}
 		reachesLoss := slices.ContainsFunc(losses, func(loss Loss) bool { return loss.Sender == name && loss.After.Digest == digest })
 		if !isConnected && !reachesLoss && sequences.First <= sequences.Last {
 			unconnected = append(unconnected, SenderRange{Sender: name, SequenceRange: sequences})

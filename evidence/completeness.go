@@ -4,6 +4,7 @@ import (
 	"maps"
 	"math"
 	"slices"
+	"time"
 )
 
 // SenderRange is consecutive bulletins of one sender.
@@ -27,8 +28,8 @@ type Completeness struct {
 	Omissions []Omission
 	// Lost is like Omissions for the sequences in a Gap, which no exporter could supply.
 	Lost []SenderRange
-	// IsPinned is true if closings of the verifier's roster file pin both checkpoints, and unbroken chains stop at the end's digests.
-	// Keys that leak afterwards can then alter neither the period, nor its sequences, nor its bulletins in the epoch of its end.
+	// IsPinned is true if closings of the verifier's roster file pin both checkpoints, and unbroken chains stop at the end's digests
+	// or, in each other epoch, at those of such a closing. Keys that leak afterwards can then alter neither the period nor a bulletin.
 	IsPinned bool
 }
 
@@ -37,6 +38,21 @@ type Completeness struct {
 func (c *Completeness) EnclosesRange(selected *Interval) bool {
 	return selected == nil || (c.After == nil || *c.After <= selected.Earliest) && selected.Earliest <= c.DeliveredBy &&
 		(selected.Latest <= c.DeliveredBy || selected.Latest == math.MaxInt64)
+}
+
+// CoversCutoff reports whether c's period lasts long enough to have every bulletin with a prompt release whose interval ends by
+// cutoff, and by the end of selected unless that is nil.
+func (c *Completeness) CoversCutoff(selected *Interval, cutoff Time) bool {
+	return c.DeliveredBy >= computeCutoffEnd(selected, cutoff, time.Duration(c.DeliveredBy-c.ReleasedBy))
+}
+
+// computeCutoffEnd returns the least DeliveredBy for CoversCutoff. A prompt release follows the interval by at most a block lifetime,
+// and a checkpoint proves the releases up to one block lifetime before it.
+func computeCutoffEnd(selected *Interval, cutoff Time, blockLifetime time.Duration) Time {
+	if selected != nil {
+		cutoff = min(cutoff, selected.Latest)
+	}
+	return min(cutoff, Time(math.MaxInt64).Add(-2*blockLifetime)).Add(2 * blockLifetime)
 }
 
 // ComputeCompleteness returns what the last two checkpoints in a result of RosterFile.VerifyExport prove, or nil if it has none.
@@ -52,7 +68,8 @@ func ComputeCompleteness(parts []ExportPart) (completeness *Completeness) {
 			isPinned := part.trustedClosing.IsPinned(checkpoint.ComputeLeaf(), checkpoint.PinProof)
 			completeness = &Completeness{
 				After: after, DeliveredBy: deliveredBy, ReleasedBy: deliveredBy.Add(-part.Roster.Limits.BlockLifetime),
-				IsPinned: isStartPinned && isPinned && part.isCommittedBy(checkpoint),
+				IsPinned: isStartPinned && isPinned && part.isCommittedBy(checkpoint) &&
+					areCommittedByClosings(parts[:index]) && areCommittedByClosings(parts[index+1:]),
 			}
 			isStartPinned, unconnectedAtStart, unconnectedAtEnd = isPinned, unconnectedAtEnd, part.listUnconnected(checkpoint)
 			starts, ends, after = ends, part.listLastSequences(checkpoint), new(part.computePeriodStart(checkpoint))
@@ -81,6 +98,20 @@ func (p *ExportPart) isCommittedBy(end *Checkpoint) bool {
 		}
 	}
 	return end.Digests != nil && !p.skipsGap
+}
+
+// areCommittedByClosings reports whether the heads of trusted closings commit to each bulletin of parts.
+func areCommittedByClosings(parts []ExportPart) bool {
+	for index := range parts {
+		part := &parts[index]
+		for sender, sequences := range part.Manifest.Ranges {
+			if sequences.GetCount() > 0 &&
+				(part.skipsGap || part.trustedClosing == nil || part.lastLinks[sender].Position != part.trustedClosing.Heads[sender]) {
+				return false
+			}
+		}
+	}
+	return true
 }
 
 // computePeriodStart returns the After of a period that starts at checkpoint. The previous closing can deliver bulletins until

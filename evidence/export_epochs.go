@@ -41,6 +41,9 @@ type ExportPart struct {
 	previousClosing *Closing
 	// earlierSequences has, by name, the last sequence in the earlier epochs of each of their members.
 	earlierSequences map[string]uint64
+	// startSequences is the result of ComputeStartSequences, and lastLinks has the end of each sender's chain in the part, or zero.
+	startSequences []uint64
+	lastLinks      []Head
 }
 
 // exportVisitor receives the links of each segment, and then its bulletins. Either function may be nil.

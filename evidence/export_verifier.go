@@ -91,6 +91,7 @@ func (s *epochScope) verifyExport(
 	return &ExportPart{
 		Roster: r, Manifest: manifest, Held: verifier.coverage.listHeld(), skipsGap: len(verifier.coverage.skipped) > 0,
 		Unconfirmed: verifier.listUnconfirmed(s.closing), closing: s.closing, descent: verifier.coverage.descent,
+		startSequences: s.starts, lastLinks: verifier.coverage.heads,
 	}, nil
 }
 

@@ -14,6 +14,8 @@ import (
 // PeriodRequest names exports, archive files and checkpoint files that should together hold a period. They may overlap.
 type PeriodRequest struct {
 	Period Interval
+	// Cutoff, unless it is nil, also requires what Completeness.CoversCutoff does.
+	Cutoff *Time
 	Paths  []string
 	// Open can be called several times for a path.
 	Open func(path string) (io.ReadCloser, error)
@@ -28,7 +30,9 @@ type VerifiedPeriod struct {
 	Completeness
 	// Rosters has those of the period's epochs.
 	Rosters []*Roster
-	// VerifiedPaths has the files on which the result rests. The others are outside the period.
+	// OutsideHistory lists the bulletins for which VerifiedProof.IsOutsideHistory would be true.
+	OutsideHistory []SenderRange
+	// VerifiedPaths has the files on which the result rests: each has one of its checkpoints, or has advanced a chain.
 	VerifiedPaths []string
 	// WithholdsBodies is true if one of them does.
 	WithholdsBodies bool
@@ -56,15 +60,18 @@ type periodVerifier struct {
 	PeriodRequest
 	epochs *RosterFile
 	files  []*periodFile
-	chains periodChains
-	result VerifiedPeriod
+	// startFile and endFile are nil, or the only file whose checkpoints can start or end the period.
+	startFile, endFile *periodFile
+	chains             periodChains
+	result             VerifiedPeriod
 	// invalid has an error for each file that is altered or foreign. Verification continues, to name the gap.
 	invalid []error
 }
 
 // VerifyPeriod verifies that the files have every bulletin that an honest member first delivered in request.Period. It selects the
-// nearest checkpoints around it, and follows each sender's chain of digests from one to the other. Of an archive file outside those,
-// it reads only the manifest. The visited bulletins are proven only if it returns no error. The caller has verified f.
+// nearest checkpoints around it that the files connect, and follows each sender's chain of digests from one to the other.
+// Of an archive file outside those, it reads only the manifest.
+// The visited bulletins are proven only if it returns no error. The caller has verified f.
 func (f *RosterFile) VerifyPeriod(request PeriodRequest) (*VerifiedPeriod, error) {
 	v := &periodVerifier{PeriodRequest: request, epochs: f}
 	for _, path := range request.Paths {
@@ -75,16 +82,28 @@ func (f *RosterFile) VerifyPeriod(request PeriodRequest) (*VerifiedPeriod, error
 			v.files = append(v.files, &periodFile{path: path, parts: parts})
 		}
 	}
-	err := v.selectCheckpoints()
-	if err == nil {
-		err = v.followChains()
-	}
+	v.selectBoundFiles()
+	err := v.verifyChains()
 	if err = errors.Join(append(v.invalid, err)...); err != nil {
 		return nil, err
+	}
+	unissued := v.listUnissued()
+	for _, roster := range v.result.Rosters {
+		for _, chain := range v.chains[roster.digest] {
+			held := subtractRanges([]SenderRange{chain.sequences}, unissued)
+			v.result.OutsideHistory = append(v.result.OutsideHistory, v.epochs.selectOutsideHistory(roster, held)...)
+		}
 	}
 	slices.Sort(v.result.VerifiedPaths)
 	v.result.VerifiedPaths = slices.Compact(v.result.VerifiedPaths)
 	return &v.result, nil
+}
+
+func (v *periodVerifier) verifyChains() error {
+	if err := v.selectCheckpoints(); err != nil {
+		return err
+	}
+	return v.followChains()
 }
 
 // readUnverifiedParts returns the parts of an export. Those of an archive file have only the roster, the closings and the manifest.
@@ -140,13 +159,25 @@ func (v *periodVerifier) verifyFile(file *periodFile, visit exportVisitor) (err 
 	file.parts, err = v.readFile(file.path, func(input io.ReadCloser, _ func() (io.ReadCloser, error)) ([]ExportPart, error) {
 		return v.epochs.verifyAnyExport(input, visit)
 	})
-	v.result.VerifiedPaths = append(v.result.VerifiedPaths, file.path)
 	return err
 }
 
+// computeRequiredEnd returns the earliest instant at which a checkpoint of roster can end the period.
+func (v *periodVerifier) computeRequiredEnd(roster *Roster) Time {
+	if v.Cutoff == nil {
+		return v.Period.Latest
+	}
+	return max(v.Period.Latest, computeCutoffEnd(&v.Period, *v.Cutoff, roster.Limits.BlockLifetime))
+}
+
 // findNearestBound returns the checkpoint that most closely follows the period if isEnd, or else precedes it, or nil.
-func (v *periodVerifier) findNearestBound(isEnd bool) (nearest *periodBound) {
-	for _, file := range v.files {
+// It searches only onlyFile, unless that is nil.
+func (v *periodVerifier) findNearestBound(isEnd bool, onlyFile *periodFile) (nearest *periodBound) {
+	files := v.files
+	if onlyFile != nil {
+		files = []*periodFile{onlyFile}
+	}
+	for _, file := range files {
 		for index := range file.parts {
 			part := &file.parts[index]
 			for _, checkpoint := range part.Manifest.Period.listCheckpoints() {
@@ -154,7 +185,7 @@ func (v *periodVerifier) findNearestBound(isEnd bool) (nearest *periodBound) {
 				isNearer := bound.instant <= v.Period.Earliest && (nearest == nil || bound.instant > nearest.instant)
 				if isEnd {
 					bound.instant = part.Roster.limitToEpoch(part.closing, checkpoint.Earliest)
-					isNearer = bound.instant >= v.Period.Latest && (nearest == nil || bound.instant < nearest.instant)
+					isNearer = bound.instant >= v.computeRequiredEnd(part.Roster) && (nearest == nil || bound.instant < nearest.instant)
 				}
 				if isNearer && !part.epochs.HasLostHead(part.Roster, checkpoint) {
 					nearest = bound
@@ -166,9 +197,9 @@ func (v *periodVerifier) findNearestBound(isEnd bool) (nearest *periodBound) {
 }
 
 // findVerifiedBound is findNearestBound whose result is of a file that it has verified against v.epochs.
-func (v *periodVerifier) findVerifiedBound(isEnd bool) (*periodBound, error) {
+func (v *periodVerifier) findVerifiedBound(isEnd bool, onlyFile *periodFile) (*periodBound, error) {
 	for isVerified := map[*periodFile]bool{}; ; {
-		bound := v.findNearestBound(isEnd)
+		bound := v.findNearestBound(isEnd, onlyFile)
 		if bound == nil || isVerified[bound.file] {
 			return bound, nil
 		} else if err := v.verifyFile(bound.file, exportVisitor{}); err != nil {
@@ -179,23 +210,23 @@ func (v *periodVerifier) findVerifiedBound(isEnd bool) (*periodBound, error) {
 }
 
 func (v *periodVerifier) selectCheckpoints() error {
-	end, err := v.findVerifiedBound(true)
+	end, err := v.findVerifiedBound(true, v.endFile)
 	if err != nil {
 		return err
 	} else if end == nil {
 		return fmt.Errorf("no file has a checkpoint from %s or later, so the end of the period is not proven: "+
-			"add the archive's later checkpoint files, or an export made with --prove-complete", v.Period.Latest)
+			"add the archive's later checkpoint files, or an export made with --prove-complete", v.computeRequiredEnd(v.epochs.Roster))
 	}
 	v.epochs = end.part.epochs
-	start, err := v.findVerifiedBound(false)
+	start, err := v.findVerifiedBound(false, v.startFile)
 	if err != nil {
 		return err
 	} else if start != nil && start.part.Roster.Epoch > end.part.Roster.Epoch {
 		return fmt.Errorf("%s starts the period in epoch %d, but %s ends it in epoch %d",
 			start.file.path, start.part.Roster.Epoch, end.file.path, end.part.Roster.Epoch)
 	}
-	if start != nil {
-		v.result.After = &start.instant
+	if v.result.VerifiedPaths = []string{end.file.path}; start != nil {
+		v.result.After, v.result.VerifiedPaths = &start.instant, append(v.result.VerifiedPaths, start.file.path)
 	}
 	v.result.DeliveredBy, v.result.ReleasedBy = end.instant, end.instant.Add(-end.part.Roster.Limits.BlockLifetime)
 	v.chains, v.result.Rosters = newPeriodChains(start, end)
@@ -240,10 +271,13 @@ func (f *periodFile) hasNextLink() bool {
 
 func (v *periodVerifier) followFile(file *periodFile) error {
 	nextHeights, lastEpoch := map[*periodChain]SequenceRange{}, file.parts[len(file.parts)-1].Roster.Epoch
+	isNeeded := false
 	visit := exportVisitor{visitLink: func(roster *Roster, manifest *ExportManifest, link *Link) {
 		if chains := v.chains[roster.digest]; chains != nil {
 			chain := chains[link.Ready.Sender]
-			chain.addLink(link, manifest.Ranges[link.Ready.Sender], roster.Epoch < lastEpoch)
+			if chain.addLink(link, manifest.Ranges[link.Ready.Sender], roster.Epoch < lastEpoch) {
+				isNeeded, v.result.WithholdsBodies = true, v.result.WithholdsBodies || manifest.WithholdsBodies
+			}
 			if link.Ready.Height > chain.reached.Height+1 {
 				heights := nextHeights[chain]
 				heights.Include(link.Ready.Height)
@@ -255,12 +289,14 @@ func (v *periodVerifier) followFile(file *periodFile) error {
 		visit.visitBulletin = v.visitBulletin
 	}
 	err := v.verifyFile(file, visit)
+	if isNeeded {
+		v.result.VerifiedPaths = append(v.result.VerifiedPaths, file.path)
+	}
 	if file.nextHeights = nil; file.parts != nil {
 		file.nextHeights = nextHeights
 	}
 	for _, part := range file.parts {
 		if chains := v.chains[part.Roster.digest]; chains != nil {
-			v.result.WithholdsBodies = v.result.WithholdsBodies || part.Manifest.WithholdsBodies
 			for _, sequences := range part.Held {
 				sender, _ := part.Roster.FindMember(sequences.Sender)
 				chains[sender].held = append(chains[sender].held, sequences)
@@ -308,6 +344,10 @@ func (v *periodVerifier) describeMissing(missing []SenderRange) error {
 
 // listMissing returns the sequences of the period that no valid file has, except those that precede a membership.
 func (v *periodVerifier) listMissing() []SenderRange {
-	unissued := slices.DeleteFunc(v.epochs.ListGaps(), func(gap Gap) bool { return !gap.PrecedesMembership })
-	return subtractRanges(v.chains.listMissing(v.result.Rosters), convertGaps(unissued))
+	return subtractRanges(v.chains.listMissing(v.result.Rosters), v.listUnissued())
+}
+
+// listUnissued returns the gaps that precede a membership.
+func (v *periodVerifier) listUnissued() []SenderRange {
+	return convertGaps(slices.DeleteFunc(v.epochs.ListGaps(), func(gap Gap) bool { return !gap.PrecedesMembership }))
 }

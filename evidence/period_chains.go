@@ -13,8 +13,8 @@ type periodChain struct {
 	// sequences has the bulletins between the two heads.
 	sequences    SenderRange
 	reached, end Position
-	// firstSequence is that of the sender's first bulletin in the epoch if the period starts before it, and otherwise 0.
-	// The chain can start at that bulletin, since only opening entries precede it. An export may omit those.
+	// firstSequence is that of the sender's first bulletin in the period if the start has no digest, or precedes all of the epoch.
+	// Otherwise it is 0. The chain can start at that bulletin, since an export may omit the opening entries before it.
 	firstSequence uint64
 	// endsAtClosing is false if end is of a checkpoint.
 	endsAtClosing bool
@@ -53,8 +53,8 @@ func newPeriodChains(start, end *periodBound) (periodChains, []*Roster) {
 			if start != nil && roster.Epoch == start.part.Roster.Epoch {
 				chain.reached = getCheckpointHead(start.checkpoint, sender)
 			}
-			if chain.reached.LastSequence <= startSequences[sender] {
-				chain.firstSequence = startSequences[sender] + 1
+			if chain.reached.LastSequence <= startSequences[sender] || chain.reached.Digest == (Digest{}) {
+				chain.firstSequence = max(chain.reached.LastSequence, startSequences[sender]) + 1
 			}
 			if roster.Epoch == end.part.Roster.Epoch {
 				chain.end = getCheckpointHead(end.checkpoint, sender)
@@ -69,30 +69,31 @@ func newPeriodChains(start, end *periodBound) (periodChains, []*Roster) {
 	return chains, rosters
 }
 
-func matchDigests(first, second Digest) bool {
-	return first == second || first == Digest{} || second == Digest{}
-}
-
+// isComplete requires no opening entry after the last batch if the end has no digest, since an export then has none.
 func (c *periodChain) isComplete() bool {
 	return c.end.LastSequence < c.firstSequence || c.closingBatch != Digest{} && c.closingBatch == c.lastBatch ||
-		c.reached.Height == c.end.Height && (c.end.Height == 0 || matchDigests(c.reached.Digest, c.end.Digest))
+		c.reached.LastSequence == c.end.LastSequence && (c.end.Digest == Digest{} || c.reached.Digest == c.end.Digest)
 }
 
 // addLink advances c if link is its next one. A batch counts only in a file whose range, sequences, has all its bulletins.
-// hasLaterEpoch is true if that file continues after the closing.
-func (c *periodChain) addLink(link *Link, sequences SequenceRange, hasLaterEpoch bool) {
+// hasLaterEpoch is true if that file continues after the closing. It reports whether c has needed link.
+func (c *periodChain) addLink(link *Link, sequences SequenceRange, hasLaterEpoch bool) (isNeeded bool) {
+	if c.isComplete() {
+		return false
+	}
 	batch := link.GetBatch()
 	if hasLaterEpoch && c.endsAtClosing && batch != nil && batch.GetLastSequence() == c.end.LastSequence {
-		c.closingBatch = link.Ready.Digest
+		c.closingBatch, isNeeded = link.Ready.Digest, true
 	}
 	isNext := link.Ready.Height == c.reached.Height+1 && (c.reached.Digest == Digest{} || link.Ready.Predecessor == c.reached.Digest)
 	isFirst := batch != nil && batch.FirstSequence == c.firstSequence && c.reached.LastSequence < c.firstSequence
 	if (isNext || isFirst) && link.Ready.Height <= c.end.Height &&
 		(batch == nil || sequences.Contains(batch.FirstSequence) && sequences.Contains(batch.GetLastSequence())) {
-		if c.reached = link.GetHead().Position; batch != nil {
+		if c.reached, isNeeded = link.GetHead().Position, true; batch != nil {
 			c.lastBatch = c.reached.Digest
 		}
 	}
+	return isNeeded
 }
 
 // computeDistance returns how many sequences the bulletins of part are from those of the period: 0 if it has one of them, and

@@ -29,7 +29,11 @@ func TestPeriodFollowsChainsThroughFilesAndEpochs(t *testing.T) {
 	addBatch := func(path string) { addFile(path, epoch.SignBatch(0, heads[0], now, evidence.Content{ID: path})) }
 	addCheckpoint := func(path string) evidence.Time {
 		var file bytes.Buffer
-		requireSuccess(epoch.File.WriteCheckpointFile(&file, epoch.SignCheckpoint(evidence.Interval{Earliest: now, Latest: now}, heads)))
+		statement := evidence.NewCheckpointStatement(evidence.Interval{Earliest: now, Latest: now}, heads)
+		if path == "start" { // The next link can then be of any branch.
+			statement.Digests = nil
+		}
+		requireSuccess(epoch.File.WriteCheckpointFile(&file, epoch.SignStatement(statement)))
 		files[path], now = file.Bytes(), now.Add(time.Minute)
 		return now.Add(-time.Minute)
 	}

@@ -104,6 +104,7 @@ func TestClosingThatOnlyTheExportCarriesPinsNothing(t *testing.T) {
 	export := writeEpochExport([]epochHistory{h.epochHistory, newEpochHistory(forged, forged.GetStartHeads())},
 		func(manifests []evidence.ExportManifest) {
 			manifests[0].Period = &evidence.CheckpointPeriod{End: backdated}
+			clear(manifests[1].Ranges)
 		})
 	for trusted, expected := range map[*evidence.RosterFile]bool{h.epoch.File: false, h.successor.File: false, forged.File: true} {
 		checkPinned(t, trusted, export, expected)
@@ -137,6 +138,7 @@ func TestChainThatSkipsAGapIsNotPinned(t *testing.T) {
 		checkPinned(t, trusted, writeEpochExport(epochs, func(manifests []evidence.ExportManifest) {
 			manifests[0].Period = &evidence.CheckpointPeriod{End: end}
 			manifests[0].Ranges[0] = evidence.SequenceRange{First: first, Last: 4}
+			clear(manifests[1].Ranges)
 		}), expected)
 	}
 	if !trusted.HasLostHead(h.Roster, inGap) || trusted.HasLostHead(h.Roster, end) {
@@ -149,6 +151,19 @@ func TestChainThatEndsAfterTheEndCheckpointIsNotPinned(t *testing.T) {
 	t.Parallel()
 	h, ranges := newPinnedHistory("halt"), []evidence.SequenceRange{{First: 3, Last: 4}, {}, {}, {}}
 	checkPinned(t, h.successor.File, h.writeExport(evidence.ExportManifest{Ranges: ranges, Period: &h.period}), false)
+}
+
+// No closing of the verifier commits to the bulletins of epoch 2, which can have stamps within the period.
+func TestBulletinsOfAnEpochAfterTheEndAreNotPinned(t *testing.T) {
+	t.Parallel()
+	h := newPinnedHistory("halt")
+	epochs := []epochHistory{h.epochHistory, newEpochHistory(h.successor, h.successor.GetStartHeads())}
+	for last, expected := range map[evidence.SequenceRange]bool{{}: true, {First: 3, Last: 4}: false} {
+		checkPinned(t, h.successor.File, writeEpochExport(epochs, func(manifests []evidence.ExportManifest) {
+			manifests[0].Period, manifests[0].Ranges = &h.period, []evidence.SequenceRange{{First: 3, Last: 3}, {}, {}, {}}
+			manifests[1].Ranges = []evidence.SequenceRange{3: last}
+		}), expected)
+	}
 }
 
 // Leaked keys replace sequence 3 of node-0, and the export omits sequence 4, whose digest the pinned end has.
@@ -180,6 +195,7 @@ func TestChainSkipsOpeningEntriesOnlyAtTheirDeclaredLoss(t *testing.T) {
 	export := writeEpochExport([]epochHistory{h, newEpochHistory(recovered, recovered.GetStartHeads())},
 		func(manifests []evidence.ExportManifest) {
 			manifests[0].Period, manifests[0].Ranges[0] = &evidence.CheckpointPeriod{End: end}, evidence.SequenceRange{First: 1, Last: 3}
+			clear(manifests[1].Ranges)
 		})
 	checkPinned(t, recovered.File, export, false)
 

@@ -47,6 +47,7 @@ type vectorIndex struct {
 	Cutoffs        []cutoffVector       `json:"cutoffs,omitempty"`
 	Completeness   []completenessVector `json:"completeness,omitempty"`
 	OutsideHistory []outsideVector      `json:"outside_history,omitempty"`
+	Periods        []periodVector       `json:"periods,omitempty"`
 }
 
 func readVectorFile(directory, name string) []byte {

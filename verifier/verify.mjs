@@ -930,7 +930,9 @@ function computeCompleteness(chain, manifests) {
   omissions.push(...subtractRanges(start?.unconnected ?? [], held).filter(({ sender }) => omissions.every((omission) => omission.sender !== sender)));
   omissions.sort((first, second) => compareText(first.sender, second.sender));
   const releasedBy = end.earliest - BigInt(end.roster.blockLifetime);
-  const pinned = end.isPinned && end.commitsToChains && (!start || start.isPinned) ? true : undefined;
+  const reachesClosings = manifests.every(({ roster, senders }) => roster === end.roster || senders.every(({ first, skipped, previous }, sender) =>
+    first === 0 || (skipped.length === 0 && previous?.ready.digest.toString("hex") === chain.trusted.epochs[roster.epochs.length]?.previousClosing?.heads[sender].digest)));
+  const pinned = end.isPinned && end.commitsToChains && reachesClosings && (!start || start.isPinned) ? true : undefined;
   return { after: start && formatTime(start.latest), delivered_by: formatTime(end.earliest), released_by: formatTime(releasedBy), omissions, lost: lost.length > 0 ? lost : undefined, pinned };
 }
 
@@ -940,6 +942,13 @@ function computeCompleteness(chain, manifests) {
  */
 const enclosesRange = ({ after, delivered_by: deliveredBy }, { earliest, latest }) =>
   (!after || parseCutoff(after) <= earliest) && (latest === 2n ** 63n - 1n ? earliest : latest) <= parseCutoff(deliveredBy);
+
+/**
+ * A prompt release follows the interval by at most a block lifetime, which is the distance of released_by from delivered_by.
+ * @param {NonNullable<ReturnType<typeof computeCompleteness>>} proven @param {bigint} time by which the intervals end
+ */
+const coversPromptReleases = ({ delivered_by: deliveredBy, released_by: releasedBy }, time) =>
+  time + parseCutoff(deliveredBy) - parseCutoff(releasedBy) <= parseCutoff(releasedBy);
 
 /** @param {SenderRange[]} ranges @param {string} finding */
 const formatRanges = (ranges, finding) => ranges.map(({ sender, first_sequence: first, last_sequence: last }) => `${sender} sequences ${first} to ${last}: ${finding}`);
@@ -1308,6 +1317,8 @@ function runCommand(args) {
     const exceedsPeriod = proven && timeRange && !enclosesRange(proven, timeRange);
     if (exceedsPeriod) printLine("the proven period does not enclose the selected times");
     check(!values["require-complete"] || (proven?.omissions.length === 0 && !proven.lost && !exceedsPeriod), "the file does not prove that it is complete");
+    const coversCutoff = cutoff === null || (proven && coversPromptReleases(proven, timeRange ? selectEarlier(timeRange.latest, cutoff) : cutoff));
+    check(!values["require-complete"] || coversCutoff, "the proven period ends too early to have every bulletin that met the cutoff");
     if (cutoff !== null) report.formatLines(cutoff).forEach(printLine);
     printLine(`valid under roster ${roster.digest.toString("hex")}`);
     return 0;

@@ -186,7 +186,9 @@ func (p *exportPlan) collectEnd(ctx context.Context) (epochCheckpoint, error) {
 	defer cancel()
 	signed, err := p.source.CollectCheckpoint(waitContext)
 	end := epochCheckpoint{Checkpoint: signed, part: p.parts[len(p.parts)-1]}
-	if err == nil {
+	if err == nil && p.source.GetRoster().Epoch != end.part.File.Roster.Epoch {
+		err = nodeerror.ErrCatchingUp
+	} else if err == nil {
 		err = end.part.File.CheckCheckpointBounds(end.part.File.Roster, signed)
 	}
 	if err != nil {
@@ -198,6 +200,17 @@ func (p *exportPlan) collectEnd(ctx context.Context) (epochCheckpoint, error) {
 		return epochCheckpoint{}, newCheckpointProblem(fmt.Errorf("the one at %s omits an earlier link", signed.Earliest))
 	}
 	return end, nil
+}
+
+// waitForMargin waits until margin after the time range, if the request demands the proof and now lies between those two times.
+// It reports whether it has waited. An earlier end would not prove that the export has every bulletin that met a cutoff.
+func (p *exportPlan) waitForMargin(ctx context.Context, now evidence.Time, margin time.Duration) bool {
+	end := cmp.Or(p.common.TimeRange, &allTime).Latest
+	if !p.mustProve || now < end || now.Add(-margin) >= end {
+		return false
+	}
+	timeslice.GetTask(ctx).ReleaseSlice()
+	return wait.ForDuration(ctx, time.Duration(end.Add(margin)-now))
 }
 
 // findPeriod returns the checkpoints that enclose the time range, if any, or reach the present. If the group
@@ -212,7 +225,9 @@ func (p *exportPlan) findPeriod(ctx context.Context, allowsStale bool) (period *
 		}
 	}
 	if period.end.Checkpoint == nil && !allowsStale {
-		period.end, err = p.collectEnd(ctx)
+		if period.end, err = p.collectEnd(ctx); err == nil && p.waitForMargin(ctx, period.end.Earliest, margin) {
+			period.end, err = p.collectEnd(ctx)
+		}
 	}
 	if period.end.Checkpoint == nil {
 		last, searchErr := p.findEnd(ctx, checkpoint.Search{Limit: math.MaxInt64})

@@ -45,9 +45,6 @@ func CompareProofs(output io.Writer, trusted *evidence.RosterFile, inputs [2]Nam
 		if err != nil {
 			return r.finishReport(nil, fmt.Errorf("%s: %w", input.Path, err))
 		}
-		if proof.IsOutsideHistory {
-			single.warnings = append(single.warnings, "the bulletin is outside the retained history.")
-		}
 		for _, warning := range single.warnings {
 			r.warnings = append(r.warnings, terminal.Escape(input.Path)+": "+warning)
 		}

@@ -52,6 +52,16 @@ func writeRanges(page *page, columnName string, ranges []senderRange) {
 	page.writeTable(table)
 }
 
+const outsideHistoryWarning = "some of the bulletins are outside the retained history."
+
+func writeOutsideHistory(page *page, ranges []senderRange) {
+	if len(ranges) > 0 {
+		page.writeHeading("Outside the retained history")
+		writeRanges(page, "Sequences", ranges)
+		page.writeParagraph("%s", outsideHistoryMeaning)
+	}
+}
+
 func (r *reporter) requireCompleteness() error {
 	if r.summary.Export == nil || r.summary.Export.Proven == nil {
 		return errors.New(
@@ -73,6 +83,10 @@ func (r *reporter) requireCompleteness() error {
 	if export.exceedsPeriod {
 		return fmt.Errorf("the export selects the times %s, but is proven complete only %s",
 			formatTimeRange(*export.TimeRange), period.formatBounds())
+	}
+	if r.Cutoff != nil && !export.completeness.CoversCutoff(export.TimeRange, *r.Cutoff) {
+		return fmt.Errorf("the export is proven complete only through %s, so it can lack a bulletin that met the cutoff %s: "+
+			"ask for a later export made with --prove-complete", period.DeliveredBy, r.Cutoff)
 	}
 	return nil
 }

@@ -28,6 +28,7 @@ type exportFindings struct {
 	followsRecovery  bool
 	// exceedsPeriod is true if Proven is not nil, and does not enclose TimeRange.
 	exceedsPeriod bool
+	completeness  *evidence.Completeness
 	cutoffTerms   *cutoffTerms
 }
 
@@ -94,6 +95,7 @@ func (r *reporter) verifyExport(input io.Reader) (findings, error) {
 		BulletinCount: bulletinCount, CompleteThrough: manifest.CompleteThrough, MayBePartial: manifest.CompleteThrough == nil,
 		Proven: describeCompleteness(completeness), exceedsPeriod: completeness != nil && !completeness.EnclosesRange(manifest.TimeRange),
 		isArchive: manifest.IsArchive, version: manifest.Version, cutoffTerms: r.getCutoffTerms(listBulletinRosters(parts)...),
+		completeness: completeness,
 	}
 	var unconfirmed, outside []evidence.SenderRange
 	for index := range parts {
@@ -183,7 +185,7 @@ func (e *exportFindings) listWarnings() (warnings []string) {
 		warnings = append(warnings, "the group may have lost bulletins of the proven period at a restore from backups.")
 	}
 	if len(e.OutsideHistory) > 0 {
-		warnings = append(warnings, "some of the bulletins are outside the retained history.")
+		warnings = append(warnings, outsideHistoryWarning)
 	}
 	if e.exceedsPeriod {
 		warnings = append(warnings, "the proven period does not enclose the selected times.")
@@ -233,11 +235,7 @@ func (e *exportFindings) writeText(page *page) {
 		writeRanges(page, "Sequences", e.Unconfirmed)
 		page.writeParagraph("%s", certifiedMeaning)
 	}
-	if len(e.OutsideHistory) > 0 {
-		page.writeHeading("Outside the retained history")
-		writeRanges(page, "Sequences", e.OutsideHistory)
-		page.writeParagraph("%s", outsideHistoryMeaning)
-	}
+	writeOutsideHistory(page, e.OutsideHistory)
 	if e.cutoffTerms != nil {
 		e.cutoffTerms.writeCounts(page, e.Senders)
 		e.cutoffTerms.writeReleases(page, e.Senders)

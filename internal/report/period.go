@@ -16,6 +16,7 @@ type periodFindings struct {
 	WithholdsBodies bool              `json:"bodies_withheld"`
 	BulletinCount   uint64            `json:"bulletin_count"`
 	Senders         []*senderCoverage `json:"senders"`
+	OutsideHistory  []senderRange     `json:"outside_history,omitempty"`
 	VerifiedPaths   []string          `json:"verified_files"`
 	// OutsideCount is the number of files that the period does not need.
 	OutsideCount int `json:"outside_file_count"`
@@ -26,7 +27,7 @@ type periodFindings struct {
 func VerifyPeriod(output io.Writer, trusted *evidence.RosterFile, request evidence.PeriodRequest, options Options) error {
 	r, senders := newReporter(output, trusted, options), senderRows{}
 	r.writeCSVHeader(bulletinColumns)
-	request.Visit = r.newBulletinVisitor(senders)
+	request.Visit, request.Cutoff = r.newBulletinVisitor(senders), options.Cutoff
 	request.Paths = slices.Compact(slices.Sorted(slices.Values(request.Paths)))
 	if openFile := request.Open; options.TimestampRoots != nil {
 		request.Open = func(path string) (io.ReadCloser, error) {
@@ -57,6 +58,9 @@ func VerifyPeriod(output io.Writer, trusted *evidence.RosterFile, request eviden
 	if r.summary.Period = result; result.WithholdsBodies {
 		r.warnings = append(r.warnings, "a file withholds the bodies of its bulletins.")
 	}
+	if result.OutsideHistory, _ = describeRanges(verified.OutsideHistory); len(result.OutsideHistory) > 0 {
+		r.warnings = append(r.warnings, outsideHistoryWarning)
+	}
 	return r.finishReport(result, nil)
 }
 
@@ -75,6 +79,7 @@ func (p *periodFindings) writeText(page *page) {
 	if len(p.Senders) > 0 {
 		writeSenders(page, p.Senders)
 	}
+	writeOutsideHistory(page, p.OutsideHistory)
 	if p.cutoffTerms != nil {
 		p.cutoffTerms.writeCounts(page, p.Senders)
 		p.cutoffTerms.writeReleases(page, p.Senders)

@@ -38,6 +38,9 @@ func (r *reporter) verifyProof(document []byte) (findings, error) {
 	if !proof.IsConfirmed {
 		r.warnings = append(r.warnings, "the file does not prove that the group delivered this bulletin.")
 	}
+	if proof.IsOutsideHistory {
+		r.warnings = append(r.warnings, "the bulletin is outside the retained history.")
+	}
 	for _, vote := range proof.Witnesses {
 		result.Witnesses = append(result.Witnesses, witness{member: r.getMember(vote.Voter), Interval: vote.Interval})
 	}
