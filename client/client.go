@@ -19,6 +19,8 @@ import (
 	"time"
 
 	"github.com/go-json-experiment/json"
+
+	"github.com/hillcrest-clearing/quorate/evidence"
 )
 
 // DefaultRetryTimeout is the default of Config.RetryTimeout.
@@ -130,7 +132,24 @@ func (c *Client) fetchJSON(
 		return nil, err
 	}
 	defer response.Close()
+	return decodeResponse(path, response, result)
+}
+
+// fetchDocument is fetchJSON for evidence, which a faulty node can send without end.
+func (c *Client) fetchDocument(ctx context.Context, path string, parameters url.Values, body []byte, limits timeouts) ([]byte, error) {
+	response, err := c.openDownload(ctx, path, parameters, body, limits)
+	if err != nil {
+		return nil, err
+	}
+	defer response.Close()
+	return decodeResponse(path, http.MaxBytesReader(nil, response, evidence.MaxDocumentSize), &struct{}{})
+}
+
+func decodeResponse(path string, response io.Reader, result any) ([]byte, error) {
 	text, err := io.ReadAll(response)
+	if _, isTooLarge := errors.AsType[*http.MaxBytesError](err); isTooLarge {
+		return nil, fmt.Errorf("the response of %s exceeds %d bytes", path, len(text))
+	}
 	if err == nil {
 		err = json.Unmarshal(text, result)
 	}

@@ -246,3 +246,12 @@ func TestVerifiedProofMustBeOfTheRequestedRecord(t *testing.T) {
 		}
 	}
 }
+
+func TestEndlessProofIsRefused(t *testing.T) {
+	node := startScriptedNode(t, client.Config{}, func(response http.ResponseWriter, _ *http.Request) {
+		_, _ = response.Write(make([]byte, evidence.MaxDocumentSize+1))
+	})
+	if _, err := node.GetProof(t.Context(), "alder", 1); err == nil || !strings.Contains(err.Error(), "exceeds") {
+		t.Errorf("the error is %.200v, expected one that names the limit", err)
+	}
+}

@@ -66,7 +66,7 @@ func (c *Client) GetRecord(ctx context.Context, sender string, sequence uint64) 
 
 // GetProof returns the JSON document that proves a record. Keep these bytes for `quorate verify`.
 func (c *Client) GetProof(ctx context.Context, sender string, sequence uint64) ([]byte, error) {
-	return c.fetchJSON(ctx, formatRecordPath(sender, sequence)+"/proof", c.newReadParameters(), nil, lookupTimeouts, &struct{}{})
+	return c.fetchDocument(ctx, formatRecordPath(sender, sequence)+"/proof", c.newReadParameters(), nil, lookupTimeouts)
 }
 
 // GetVerifiedProof fetches a record's proof and verifies it against roster, so that the

@@ -24,7 +24,7 @@ func (c *Client) ApplyRoster(ctx context.Context, successor *evidence.RosterFile
 }
 
 func (c *Client) fetchRoster(ctx context.Context, body []byte, limits timeouts) (*evidence.RosterFile, error) {
-	text, err := c.fetchJSON(ctx, "/v1/roster", nil, body, limits, &struct{}{})
+	text, err := c.fetchDocument(ctx, "/v1/roster", nil, body, limits)
 	if err != nil {
 		return nil, err
 	}

@@ -12,11 +12,14 @@ import (
 // maxSegmentDeliveryCount bounds the deliveries of one segment.
 const maxSegmentDeliveryCount = 4096
 
+// minBulletinSize is the encoded size of an empty bulletin.
+const minBulletinSize = 33
+
 // exportSegment is the result of the checks that need no other segment.
 type exportSegment struct {
 	frame      exportFrame
 	deliveries []Delivery
-	// bulletins stays empty unless needsBulletins.
+	// bulletins stays empty unless needsBulletins. Their headers are packed.
 	bulletins      []ExportedBulletin
 	needsBulletins bool
 	err            error
@@ -39,16 +42,29 @@ func (r *Roster) verifySegment(manifest *ExportManifest, frame exportFrame, need
 	if releases, segment.err = r.listReleases(manifest.Version, segment.deliveries); segment.err != nil {
 		return segment
 	}
+	if segment.err = r.verifyDeliverySignatures(segment.deliveries); segment.err != nil {
+		return segment
+	}
+	if needsBulletins {
+		segment.bulletins = make([]ExportedBulletin, 0, min(countBulletins(segment.deliveries), len(body)/minBulletinSize))
+	}
 	for index, delivery := range segment.deliveries {
 		if err := r.readExportedBatch(reader, manifest, delivery, releases[index], segment); err != nil {
 			segment.err = fmt.Errorf("%s: %w", r.describeLink(delivery.Link), err)
 			return segment
 		}
 	}
-	if segment.err = reader.Finish(); segment.err == nil {
-		segment.err = r.verifyDeliverySignatures(segment.deliveries)
-	}
+	segment.err = reader.Finish()
 	return segment
+}
+
+func countBulletins(deliveries []Delivery) (count int) {
+	for _, delivery := range deliveries {
+		if batch := delivery.GetBatch(); batch != nil {
+			count += int(batch.Count)
+		}
+	}
+	return count
 }
 
 // listReleases returns the release of each of a segment's deliveries. exportCoverage checks that they form chains.
@@ -98,7 +114,7 @@ func (r *Roster) readExportedBatch(
 			Record: r.BuildRecord(delivery.Link, index, &bulletin), IsBodyWithheld: manifest.WithholdsBodies,
 			Release: release,
 		}
-		if exported.unpackHeaders(); exported.IsBodyWithheld {
+		if exported.IsBodyWithheld {
 			exported.Digest = Digest{}
 		}
 		segment.bulletins = append(segment.bulletins, exported)

@@ -12,8 +12,11 @@ import (
 	"github.com/hillcrest-clearing/quorate/internal/codec"
 )
 
-// maxPendingSegmentCount bounds the segments in memory, whatever the number of cores.
-const maxPendingSegmentCount = 32
+// These bound the segments in memory, whatever the number of cores. The last segment can exceed the size.
+const (
+	maxPendingSegmentCount = 32
+	maxPendingSegmentsSize = maxPendingSegmentCount * exportSegmentSize
+)
 
 // ExportedBulletin is one bulletin of an export.
 type ExportedBulletin struct {
@@ -169,11 +172,13 @@ func (v *exportVerifier) listUnconfirmed(closing *Closing) (unconfirmed []Sender
 func (v *exportVerifier) verifySegments(frames *frameReader, concurrency int) error {
 	pending := make(chan chan *exportSegment, concurrency)
 	var readErr error
-	for isReading := true; isReading || len(pending) > 0; {
-		if !isReading || len(pending) == cap(pending) {
-			if err := v.consumeSegment(<-<-pending); err != nil {
+	for isReading, pendingSize := true, 0; isReading || len(pending) > 0; {
+		if !isReading || len(pending) == cap(pending) || pendingSize >= maxPendingSegmentsSize {
+			segment := <-<-pending
+			if err := v.consumeSegment(segment); err != nil {
 				return err
 			}
+			pendingSize -= getSegmentSize(segment.frame.body)
 			continue
 		}
 		var frame exportFrame
@@ -181,6 +186,7 @@ func (v *exportVerifier) verifySegments(frames *frameReader, concurrency int) er
 		if isReading = readErr == nil && len(frame.body) > 0; isReading {
 			result := make(chan *exportSegment, 1)
 			pending <- result
+			pendingSize += getSegmentSize(frame.body)
 			go func() { result <- v.roster.verifySegment(v.manifest, frame, v.visit != nil) }()
 		}
 	}
@@ -206,7 +212,12 @@ func (v *exportVerifier) consumeSegment(segment *exportSegment) error {
 		return segment.frame.addLocation(segment.checksumErr)
 	}
 	for index := range segment.bulletins {
-		if err := v.visit(&segment.bulletins[index]); err != nil {
+		bulletin := &segment.bulletins[index]
+		if bulletin.packedHeaders != nil { // The segment must not keep the map, which is far larger.
+			bulletin = new(*bulletin)
+			bulletin.unpackHeaders()
+		}
+		if err := v.visit(bulletin); err != nil {
 			return err
 		}
 	}

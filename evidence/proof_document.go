@@ -1,6 +1,7 @@
 package evidence
 
 import (
+	"bytes"
 	"cmp"
 	"errors"
 	"fmt"
@@ -10,6 +11,8 @@ import (
 
 	"github.com/go-json-experiment/json"
 	"github.com/go-json-experiment/json/jsontext"
+
+	"github.com/hillcrest-clearing/quorate/internal/jsonlimit"
 )
 
 // MaxDocumentSize bounds a JSON document of evidence.
@@ -42,15 +45,18 @@ func ReadDocumentFormat(document []byte) (string, error) {
 		return "", fmt.Errorf("%w: document is larger than %d bytes", ErrUnreadable, MaxDocumentSize)
 	}
 	// Ambiguous JSON is readable but invalid, which decodeDocument reports.
-	var members map[string]jsontext.Value
+	var members struct {
+		Format  valueSpan `json:"format"`
+		Version valueSpan `json:"format_version"`
+	}
 	if err := json.Unmarshal(document, &members, jsontext.AllowDuplicateNames(true), jsontext.AllowInvalidUTF8(true)); err != nil {
 		return "", fmt.Errorf("%w: expected a JSON object in UTF-8: %w", ErrUnreadable, err)
 	}
-	version, hasVersion := members["format_version"]
-	if !hasVersion {
+	version := members.Version.getValue(document)
+	if len(version) == 0 {
 		return "", fmt.Errorf("%w: JSON object has no format_version", ErrUnreadable)
 	}
-	format, _ := jsontext.AppendUnquote(nil, members["format"]) // Any other value is an empty format.
+	format, _ := jsontext.AppendUnquote(nil, members.Format.getValue(document)) // Any other value is an empty format.
 	if number, _ := strconv.ParseFloat(string(version), 64); number != 1 && number != DocumentVersion && number != MaxDocumentVersion {
 		return "", fmt.Errorf("%w: format_version is %.64s, expected an integer from 1 to %d",
 			ErrUnknownFormatVersion, version, MaxDocumentVersion)
@@ -72,16 +78,27 @@ func decodeDocument(document []byte, expectedFormat string, destination any) err
 	return decodeStrictly(document, destination)
 }
 
+// decodeStrictly decodes document, which anyone may have written, in memory that is a small multiple of its size.
 func decodeStrictly(document []byte, destination any) error {
-	err := json.Unmarshal(document, destination)
-	if semantic, isSemantic := errors.AsType[*json.SemanticError](err); isSemantic {
+	// The longest token is a body with six bytes for each escaped one.
+	if err := jsonlimit.CheckTokenSizes(document, 6*MaxBodySize+2); err != nil {
+		return err
+	}
+	// A valid element of a list is longer than its Go value. The allowance leaves small mistakes to the checks that name them.
+	const allowanceSize = 64 << 10
+	err := json.Unmarshal(document, destination, json.RejectUnknownMembers(true), json.WithUnmarshalers(json.JoinUnmarshalers(
+		jsonlimit.NewMemoryLimit(len(document)+allowanceSize, MaxHeadersSize), jsonlimit.RejectMisplacedContainers,
+	)))
+	if semantic, isSemantic := errors.AsType[*json.SemanticError](err); isSemantic && errors.Is(err, json.ErrUnknownName) {
+		return newUnexpectedMemberError(string(semantic.JSONPointer.Parent()), semantic.JSONPointer.LastToken())
+	} else if isSemantic {
 		// The library's own text names Go types.
 		return fmt.Errorf("%s: unexpected JSON %s: %w",
 			semantic.JSONPointer, semantic.JSONKind, cmp.Or(semantic.Err, errors.New("wrong type")))
 	} else if err != nil {
 		return err
 	}
-	return requireSameJSON("", jsontext.Value(document), destination)
+	return requireEncodingOf("", document, destination)
 }
 
 func (r *Roster) requireRosterDigest(digest Digest) error {
@@ -94,65 +111,87 @@ func (r *Roster) requireRosterDigest(digest Digest) error {
 
 // requireSameJSON names the first difference between the JSON forms of actual and expected, which are at path.
 func requireSameJSON(path string, actual, expected any) error {
-	var trees [2]any
-	for index, value := range []any{actual, expected} {
-		encoded, err := json.Marshal(value)
-		if err != nil {
-			return err
-		}
-		if err := json.Unmarshal(encoded, &trees[index]); err != nil {
-			return err
-		}
+	actualText, err := json.Marshal(actual)
+	if err != nil {
+		return err
 	}
-	return requireSameTree(path, trees[0], trees[1])
+	return requireEncodingOf(path, actualText, expected)
 }
 
-func requireSameTree(path string, actual, expected any) error {
-	if actual == nil {
-		return fmt.Errorf("%s is null, expected a value", path)
+// requireEncodingOf is requireSameJSON for the valid text of actual.
+func requireEncodingOf(path string, actual jsontext.Value, expected any) error {
+	expectedText, err := json.Marshal(expected)
+	if err != nil {
+		return err
 	}
-	switch expected := expected.(type) {
-	case map[string]any:
-		if actual, isObject := actual.(map[string]any); isObject {
-			return requireSameObject(path, actual, expected)
-		}
-	case []any:
-		if actual, isArray := actual.([]any); isArray && len(actual) == len(expected) {
-			return requireSameArray(path, actual, expected)
+	return requireSameValue(path, actual, expectedText)
+}
+
+// valueSpan locates a JSON value in the text that it is decoded from, so that a comparison needs neither a copy nor a tree.
+type valueSpan struct{ start, end int64 }
+
+func (s *valueSpan) UnmarshalJSONFrom(decoder *jsontext.Decoder) error {
+	value, err := decoder.ReadValue()
+	s.start, s.end = decoder.InputOffset()-int64(len(value)), decoder.InputOffset()
+	return err
+}
+
+func (s valueSpan) getValue(text jsontext.Value) jsontext.Value { return text[s.start:s.end] }
+
+// decodeBoth decodes one level of actual and of expected.
+func decodeBoth[T any](actual, expected jsontext.Value) (actualValue, expectedValue T, err error) {
+	err = cmp.Or(json.Unmarshal(actual, &actualValue), json.Unmarshal(expected, &expectedValue))
+	return actualValue, expectedValue, err
+}
+
+func requireSameValue(path string, actual, expected jsontext.Value) error {
+	switch kind := actual.Kind(); {
+	case kind == 'n':
+		return fmt.Errorf("%s is null, expected a value", path)
+	case bytes.Equal(actual, expected):
+		return nil
+	case kind != expected.Kind():
+	case kind == '{':
+		return requireSameObject(path, actual, expected)
+	case kind == '[':
+		if actualSpans, expectedSpans, err := decodeBoth[[]valueSpan](actual, expected); err != nil || len(actualSpans) == len(expectedSpans) {
+			for index := 0; index < len(expectedSpans) && err == nil; index++ {
+				err = requireSameValue(fmt.Sprintf("%s/%d", path, index), actualSpans[index].getValue(actual), expectedSpans[index].getValue(expected))
+			}
+			return err
 		}
 	default:
-		if actual == expected {
-			return nil
+		if actualScalar, expectedScalar, err := decodeBoth[any](actual, expected); err != nil || actualScalar == expectedScalar {
+			return err
 		}
 	}
-	actualText, _ := json.Marshal(actual)
-	expectedText, _ := json.Marshal(expected)
-	return fmt.Errorf("%s is %.80s, expected %.80s", path, actualText, expectedText)
+	actual = actual.Clone()
+	_ = actual.Compact() // It is valid.
+	return fmt.Errorf("%s is %.80s, expected %.80s", path, []byte(actual), []byte(expected))
 }
 
-func requireSameObject(path string, actual, expected map[string]any) error {
-	for _, name := range slices.Sorted(maps.Keys(actual)) {
-		if _, isExpected := expected[name]; !isExpected {
-			return fmt.Errorf("%s/%.64s is present, expected no such member", path, name)
+func requireSameObject(path string, actual, expected jsontext.Value) error {
+	actualSpans, expectedSpans, err := decodeBoth[map[string]valueSpan](actual, expected)
+	if err != nil {
+		return err
+	}
+	for _, name := range slices.Sorted(maps.Keys(actualSpans)) {
+		if _, isExpected := expectedSpans[name]; !isExpected {
+			return newUnexpectedMemberError(path, name)
 		}
 	}
-	for _, name := range slices.Sorted(maps.Keys(expected)) {
-		value, isPresent := actual[name]
+	for _, name := range slices.Sorted(maps.Keys(expectedSpans)) {
+		span, isPresent := actualSpans[name]
 		if !isPresent {
 			return fmt.Errorf("%s/%s is missing", path, name)
 		}
-		if err := requireSameTree(path+"/"+name, value, expected[name]); err != nil {
+		if err := requireSameValue(path+"/"+name, span.getValue(actual), expectedSpans[name].getValue(expected)); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-func requireSameArray(path string, actual, expected []any) error {
-	for index := range expected {
-		if err := requireSameTree(fmt.Sprintf("%s/%d", path, index), actual[index], expected[index]); err != nil {
-			return err
-		}
-	}
-	return nil
+func newUnexpectedMemberError(path, name string) error {
+	return fmt.Errorf("%s/%.64s is present, expected no such member", path, name)
 }

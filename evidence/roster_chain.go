@@ -187,6 +187,9 @@ func (f *RosterFile) mergeEvidenceRosters(forms []RosterJSON, rosterDigest Diges
 		if file, err = decodeEvidenceRoster(file, &forms[index]); err != nil {
 			return nil, fmt.Errorf("/rosters/%d: %w", index, err)
 		}
+		if err := f.requireSameGroup(file); err != nil {
+			return nil, newForeignRosterError(err)
+		}
 	}
 	if len(forms) < 2 || file.Roster.digest != rosterDigest {
 		return nil, fmt.Errorf("/rosters does not lead from epoch 1 to a later roster with digest %s", rosterDigest)
@@ -199,9 +202,21 @@ func (f *RosterFile) mergeEvidenceRosters(forms []RosterJSON, rosterDigest Diges
 			ErrOtherBranch, err)
 	}
 	if err != nil {
-		return nil, fmt.Errorf("the evidence does not follow from the given roster: %w", err)
+		return nil, newForeignRosterError(err)
 	}
 	return merged, nil
+}
+
+// requireSameGroup fails if file is of epoch 1, and f has another first roster. Anyone can sign the successors of such a one.
+func (f *RosterFile) requireSameGroup(file *RosterFile) error {
+	if file.Predecessor != nil || f.FindEpoch(1) == nil {
+		return nil
+	}
+	return f.FindEpoch(1).requireSameEpoch(file)
+}
+
+func newForeignRosterError(cause error) error {
+	return fmt.Errorf("the evidence does not follow from the given roster: %w", cause)
 }
 
 func decodeEvidenceRoster(predecessor *RosterFile, form *RosterJSON) (*RosterFile, error) {

@@ -2,6 +2,7 @@ package evidence
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"reflect"
@@ -66,6 +67,17 @@ type approvalJSON struct {
 // ParseRosterFile checks the structure of data, a JSON document with an optional UTF-8 byte order mark,
 // and its closings. It does not check the identity keys' signatures: call Verify before relying on the roster.
 func ParseRosterFile(data []byte) (*RosterFile, error) {
+	return parseRosterFile(data, func(*RosterFile) error { return nil })
+}
+
+// ParseGroupFile is ParseRosterFile and Verify for a file of f's group that anyone may have written. It stops at the first
+// epoch that the group has not signed, since the keys of later ones would take far more memory than their text.
+func (f *RosterFile) ParseGroupFile(data []byte) (*RosterFile, error) {
+	return parseRosterFile(data, func(file *RosterFile) error { return cmp.Or(f.requireSameGroup(file), file.VerifyLastEpoch()) })
+}
+
+// parseRosterFile calls checkEpoch with each epoch before it decodes the next.
+func parseRosterFile(data []byte, checkEpoch func(*RosterFile) error) (*RosterFile, error) {
 	data = bytes.TrimPrefix(data, []byte("\ufeff"))
 	if err := checkRosterFormat(data); err != nil {
 		return nil, err
@@ -77,7 +89,10 @@ func ParseRosterFile(data []byte) (*RosterFile, error) {
 	var predecessor *RosterFile
 	for index := range document.Predecessors {
 		var err error
-		if predecessor, err = decodeRoster(predecessor, &document.Predecessors[index], true); err != nil {
+		if predecessor, err = decodeRoster(predecessor, &document.Predecessors[index], true); err == nil {
+			err = checkEpoch(predecessor)
+		}
+		if err != nil {
 			return nil, fmt.Errorf("/predecessors/%d: %w", index, err)
 		}
 	}
@@ -85,6 +100,8 @@ func ParseRosterFile(data []byte) (*RosterFile, error) {
 	if err == nil && document.FormatVersion != file.getVersion() {
 		return nil, fmt.Errorf("%w: format_version is %d, expected %d with these terms",
 			ErrUnknownFormatVersion, document.FormatVersion, file.getVersion())
+	} else if err == nil {
+		err = checkEpoch(file)
 	}
 	return file, err
 }

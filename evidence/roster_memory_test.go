@@ -1,6 +1,7 @@
 package evidence_test
 
 import (
+	"bytes"
 	"strings"
 	"testing"
 
@@ -39,4 +40,51 @@ func TestMalformedRosterTakesLittleMemory(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestMalformedProofTakesLittleMemory(t *testing.T) {
+	trusted := testroster.NewGroup(4).NewRosterFile()
+	emptyObjects, manyNames := "["+strings.Repeat("{},", 1<<20)+"{}]", jsonlimittest.BuildLargeObject()
+	for name, member := range map[string]string{
+		"rosters":           `"rosters":` + emptyObjects,
+		"padded rosters":    `"rosters":[` + strings.Repeat("{},"+strings.Repeat(" ", 100), 1<<15) + "{}]",
+		"ready entries":     `"ready_entries":` + emptyObjects,
+		"votes":             `"confirmation_certificate":{"votes":` + emptyObjects + "}",
+		"refs":              `"bulletin":{"refs":` + emptyObjects + "}",
+		"headers":           `"bulletin":{"headers":` + strings.ReplaceAll(manyNames, ":0", `:""`) + "}",
+		"object for number": `"batch":{"count":` + manyNames + "}",
+		"unknown members":   strings.Trim(manyNames, "{}"),
+		"long name":         `"` + strings.Repeat("x", 3<<20) + `":1`,
+	} {
+		t.Run(name, func(t *testing.T) {
+			jsonlimittest.RequireCheapRefusal(t, `{"format":"quorate-proof","format_version":3,`+member+"}", func(data []byte) error {
+				_, err := trusted.VerifyProof(data)
+				return err
+			})
+		})
+	}
+}
+
+// The batch has 8,000 empty bulletins, and no valid signature.
+func TestUnsignedSegmentYieldsNoRecords(t *testing.T) {
+	h := newTwoPhaseHistory()
+	batch := h.signBatch(0, make([]evidence.Content, 8000)...)
+	h.deliverEntries(batch)
+	batch.Signature[0]++
+	export := h.writeExport(h.getFullManifest())
+	jsonlimittest.RequireCheapRefusal(t, string(export), func(data []byte) error { return verifyExport(h.Roster, data) })
+}
+
+// Each key that signs a closing needs a table of 32 KiB.
+func TestEpochsOfAnotherGroupAreNotDecoded(t *testing.T) {
+	trusted, foreign := testroster.NewGroup(5).NewRosterFile(), testroster.NewFirstEpoch(4)
+	for range 100 {
+		foreign = foreign.Adopt(foreign.NewSuccessor(nil, []string{"node-0", "node-1", "node-2"}), foreign.GetStartHeads(), startTime)
+	}
+	roster, proof := requireValue(foreign.File.Encode()), newEpochHistory(foreign, foreign.GetStartHeads()).encodeLastProof()
+	// The last epoch is invalid, so another error shows that it was decoded.
+	_, err := trusted.ParseGroupFile(bytes.Replace(roster, []byte(`"epoch": 101`), []byte(`"epoch": 102`), 1))
+	checkErrorContains(t, err, "of another cluster")
+	_, err = trusted.VerifyProof(bytes.Replace(proof, []byte(`"epoch": 101`), []byte(`"epoch": 102`), 1))
+	checkErrorContains(t, err, "of another cluster")
 }

@@ -47,6 +47,15 @@ func (w *ExportWriter) compressSegment(segment []byte) []byte {
 	return segment
 }
 
+// getSegmentSize returns the size that body, the body of a frame, states for its segment, up to the limit.
+func getSegmentSize(body []byte) int {
+	var header zstd.Header
+	if header.Decode(body) != nil {
+		return len(body)
+	}
+	return max(len(body), int(min(header.FrameContentSize, maxExportFrameSize)))
+}
+
 // decompressSegment returns the segment that body, the body of a frame, stands for.
 func (r *Roster) decompressSegment(manifest *ExportManifest, body []byte) ([]byte, error) {
 	if !bytes.HasPrefix(body, zstdMagic) || !r.permitsCompression(manifest) {

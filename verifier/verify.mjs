@@ -237,6 +237,11 @@ function convertToUtf8(bytes) {
 function parseDocument(file, versions) {
   const bytes = convertToUtf8(file);
   const text = new TextDecoder().decode(bytes);
+  // JSON.parse takes about 50 bytes for each value. Apart from headers, valid text has far fewer than one in 12 bytes.
+  let separatorCount = 0;
+  for (const [token] of text.matchAll(/"[^"\\]*(?:\\.[^"\\]*)*"?|[[{,]/g)) {
+    check(token[0] === '"' || ++separatorCount <= bytes.length / 12 + 2 ** 16, "document has more values than a valid one of its size");
+  }
   let document;
   try {
     document = JSON.parse(text);
@@ -518,8 +523,12 @@ class Chain {
   /** @param {Roster} trusted @param {unknown} forms the evidence's rosters, or undefined @param {string} digest that the evidence names @param {number} [version] of a JSON document, or of an export with forms */
   constructor(trusted, forms, digest, version) {
     /** @type {Roster[]} */
-    const own = forms === undefined ? [] : (requireArray(forms).reduce((previous, form) => new Roster(form, previous, true), null)?.epochs ?? []);
-    own.forEach((epoch) => epoch.verifyIdentitySignatures());
+    const own = [];
+    for (const form of forms === undefined ? [] : requireArray(forms)) {
+      const epoch = new Roster(form, own.at(-1) ?? null, true);
+      epoch.verifyIdentitySignatures();
+      check(own.push(epoch) > 1 || epoch.digest.equals(trusted.epochs[0].digest), "epoch 1 has two rosters: the evidence does not follow from the given one");
+    }
     const roster = (forms === undefined ? trusted.epochs : own.slice(1).slice(-1)).find((epoch) => epoch.digest.toString("hex") === digest);
     check(roster, `the evidence names roster ${digest}, which is not the given one, a predecessor or the last of its own rosters`);
     const needsVersion3 = roster.isTwoPhase || requireArray(forms ?? []).some((form) => form.start || form.self_successor || form.previous_closing?.pins);

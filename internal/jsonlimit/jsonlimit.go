@@ -44,6 +44,23 @@ func NewElementLimit(maxElementCount int) *json.Unmarshalers {
 	})
 }
 
+// NewMemoryLimit returns the unmarshalers for one document. The Go values of its arrays' elements may take maxSize bytes in total,
+// and each of its objects may have maxMemberCount members.
+func NewMemoryLimit(maxSize, maxMemberCount int) *json.Unmarshalers {
+	size := 0
+	return json.UnmarshalFromFunc(func(decoder *jsontext.Decoder, destination any) error {
+		switch kind, tokenCount := decoder.StackIndex(decoder.StackDepth()); {
+		case kind == '{' && tokenCount/2 > int64(maxMemberCount):
+			return fmt.Errorf("the object has more than %d members", maxMemberCount)
+		case kind == '[':
+			if size += int(reflect.TypeOf(destination).Elem().Size()); size > maxSize {
+				return errors.New("the lists have more elements than a valid document of this size")
+			}
+		}
+		return errors.ErrUnsupported
+	})
+}
+
 // CheckTokenSizes refuses a name, string or number of more than maxSize bytes, which an error message could otherwise quote.
 // It leaves invalid JSON to the decoding, which stops no later.
 func CheckTokenSizes(data []byte, maxSize int) error { return checkSizes(data, maxSize, false) }

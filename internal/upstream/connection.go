@@ -35,7 +35,7 @@ type Connection struct {
 	// DropsCoveredCertificates is for a caller that keeps no evidence. In a frame of a two-phase epoch, only each sender's last link
 	// then has its certificate, which confirms the ancestors too.
 	DropsCoveredCertificates bool
-	// Tracer proves the results of FetchLinks. The connections of one reader share it.
+	// Tracer has the reader's roster, and proves the results of FetchLinks. The connections of one reader share it.
 	Tracer *chainproof.Tracer
 
 	transferCount atomic.Int32
@@ -77,10 +77,7 @@ func (c *Connection) FetchRoster(ctx context.Context) (*evidence.RosterFile, err
 	if err != nil {
 		return nil, err
 	}
-	file, err := evidence.ParseRosterFile(text)
-	if err == nil {
-		err = file.Verify()
-	}
+	file, err := c.Tracer.GetRosterFile().ParseGroupFile(text)
 	if err != nil {
 		return nil, fmt.Errorf("the upstream's roster: %w", err)
 	}
