@@ -98,11 +98,14 @@ func (r *renewCommand) runRenew(command *cobra.Command, paths []string) error {
 		}
 	}
 	for _, path := range paths {
+		nestedChains, err := timestamping.FindNestedChains(path)
+		reportFailure(err)
 		files, err := listEvidenceFiles([]string{path})
-		if reportFailure(err); err == nil {
-			reportFailure(r.addToken(authority, timestamping.GetChainPath(path), files))
+		ownChain := timestamping.GetChainPath(path)
+		if reportFailure(err); err == nil && (len(files) > 0 || len(nestedChains) == 0 || isDirectory(ownChain)) {
+			reportFailure(r.addToken(authority, ownChain, files))
 		}
-		for _, nested := range timestamping.FindNestedChains(path, files) {
+		for _, nested := range nestedChains {
 			reportFailure(r.addToken(authority, nested, nil))
 		}
 	}

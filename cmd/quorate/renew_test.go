@@ -1,6 +1,7 @@
 package main
 
 import (
+	"errors"
 	"net/http"
 	"net/http/httptest"
 	"os"
@@ -107,4 +108,20 @@ func TestArchivedPeriodCarriesOneToken(t *testing.T) {
 	}
 	expectQuorateOutput(t, 0, "000001/token.tsr, with 1 renewal", buildVerify("--timestamp-ca", authority.RootPath, copyPath)...)
 	verifyChainWithOpenSSL(t, authority, filepath.Join(copyPath, "quorate.timestamps"), 2)
+}
+
+func TestRenewalOfADirectoryIncludesTheTokensOfEveryKindOfFile(t *testing.T) {
+	t.Parallel()
+	authority, directory := testauthority.Start(t, testauthority.Options{}), t.TempDir()
+	paths := []string{filepath.Join(directory, "week.synclog"), filepath.Join(directory, "proofs", "proof.json")}
+	for _, path := range paths {
+		if err := errors.Join(os.MkdirAll(filepath.Dir(path), 0o700), os.WriteFile(path, []byte(path), 0o600)); err != nil {
+			t.Fatal(err)
+		}
+		runQuorate(t, 0, "renew", "--timestamp-url", authority.URL, path)
+	}
+	runQuorate(t, 0, "renew", "--timestamp-url", authority.URL, directory)
+	for _, path := range paths {
+		verifyChainWithOpenSSL(t, authority, path+".timestamps", 2)
+	}
 }

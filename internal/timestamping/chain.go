@@ -52,14 +52,28 @@ func FindChains(paths []string) []string {
 	return slices.DeleteFunc(slices.Sorted(maps.Keys(candidates)), func(path string) bool { return !isDirectory(path) })
 }
 
-// FindNestedChains returns those of FindChains that are below root, except its own.
-func FindNestedChains(root string, paths []string) []string {
-	root = makeAbsolute(root)
-	ownPath := GetChainPath(root)
-	return slices.DeleteFunc(FindChains(paths), func(path string) bool {
-		relative, err := filepath.Rel(root, path)
-		return err != nil || !filepath.IsLocal(relative) || path == ownPath
+// FindNestedChains returns the absolute paths of the chains below the directory root, except its own, whatever files they cover.
+// It omits hidden directories and lost+found. After an error it continues with the other directories.
+func FindNestedChains(root string) (chains []string, failure error) {
+	if !isDirectory(root) {
+		return nil, nil
+	}
+	root = makeAbsolute(root) + string(filepath.Separator) // WalkDir then follows a symbolic link at root.
+	err := filepath.WalkDir(root, func(path string, entry fs.DirEntry, err error) error {
+		if failure = errors.Join(failure, err); err != nil || path == root {
+			return nil //nolint:nilerr // failure has it.
+		}
+		name := entry.Name()
+		isChain := strings.HasSuffix(name, fileChainSuffix) && isDirectory(path)
+		if isChain && path != GetChainPath(root) {
+			chains = append(chains, path)
+		}
+		if entry.IsDir() && (isChain || strings.HasPrefix(name, ".") || name == "lost+found") {
+			return fs.SkipDir
+		}
+		return nil
 	})
+	return chains, errors.Join(failure, err)
 }
 
 func makeAbsolute(path string) string {

@@ -63,8 +63,12 @@ func parseToken(response []byte, imprint evidence.Digest) (_ *token, err error) 
 		return nil, errors.New("the token lacks its signer's certificate, or has several signers")
 	case signed.UnmarshalSignedAttribute(pkcs7.OIDAttributeContentType, &contentType) != nil || !contentType.Equal(oidTSTInfo):
 		return nil, fmt.Errorf("the signed content type is %q, expected TSTInfo", contentType)
-	case signed.Signers[0].DigestAlgorithm.Algorithm.Equal(pkcs7.OIDDigestAlgorithmSHA1):
-		return nil, errors.New("the token is signed with SHA-1, expected SHA-256 or stronger")
+	case !slices.ContainsFunc(digestAlgorithms, signed.Signers[0].DigestAlgorithm.Algorithm.Equal) ||
+		!slices.ContainsFunc(signatureAlgorithms, signed.Signers[0].DigestEncryptionAlgorithm.Algorithm.Equal):
+		return nil, fmt.Errorf("the token is signed with the algorithms %s and %s, expected SHA-256 or stronger, and not SHA-1",
+			signed.Signers[0].DigestAlgorithm.Algorithm, signed.Signers[0].DigestEncryptionAlgorithm.Algorithm)
+	case !namesCertificate(signed, signer):
+		return nil, fmt.Errorf("the token's signed ESSCertID is missing, or does not name its certificate of %q", signer.Subject)
 	case !isTimestampCertificate(signer):
 		return nil, fmt.Errorf("the certificate of %q lacks timeStamping as its only, critical extended key usage", signer.Subject)
 	case parsed.HashAlgorithm != crypto.SHA256 || !bytes.Equal(parsed.HashedMessage, imprint[:]):
