@@ -429,3 +429,18 @@ func TestStallingNodeLengthensTheTurnsOfAVerifiedFeed(t *testing.T) {
 		t.Errorf("the honest node's longest turn is %s, expected more than %s", longestTurn, maxLag)
 	}
 }
+
+// Without a checksum, a later run would not notice that an unmarked rollback has replaced the record at the position.
+func TestVerifiedFeedAddsOmittedChecksums(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 4)
+	c.nodes[0].publishBulletin(t, object{"body": "halt"}, http.StatusCreated)
+	options := client.SubscribeOptions{Roster: parseRoster(t, c.rosterPath), Position: client.Position{After: client.Sequences{"node-0": 1}}}
+	lacking := startFaultyUpstream(t, c.nodes[1], claimHeight(0))
+	lacking.startFault()
+	for expected, nodes := range map[uint64][]*node{1: {lacking.node, c.nodes[2]}, 0: {lacking.node}} {
+		feed := openGoFeed(t, options, nodes...)
+		feed.waitForLive(t, true)
+		checkEqual(t, "sequence of the checksum", feed.GetPosition().Checksums["node-0"].Sequence, expected)
+	}
+}

@@ -243,7 +243,8 @@ func (s *Subscription) applyLine(line *streamLine) (event Event, isNew bool, err
 		}
 		position.Cursor, s.isLive = line.Cursor, line.Live
 		for sender, passed := range line.passed {
-			if position.After != nil && passed.Sequence > position.After[sender] {
+			addsChecksum := passed.Sequence == position.After[sender] && position.Checksums[sender].Sequence != passed.Sequence
+			if position.After != nil && (passed.Sequence > position.After[sender] || addsChecksum) {
 				position.After[sender] = passed.Sequence
 				position.setChecksum(sender, passed.Checksum)
 			}

@@ -31,16 +31,19 @@ type epochChains struct {
 	held   *linkorder.Queue
 	// hasFetched is true if fetchLinks has succeeded since setEnds.
 	hasFetched bool
+	// checksumAttemptCount is the number of further fetches that may fail until findStarts requests no link that would
+	// only add a checksum to the position. Every node may have skipped a sender's last link.
+	checksumAttemptCount int
 }
 
 // newEpochChains requires that file has epoch.
-func newEpochChains(file *evidence.RosterFile, epoch uint64, records *recordBuilder) *epochChains {
+func newEpochChains(file *evidence.RosterFile, epoch uint64, records *recordBuilder, nodeCount int) *epochChains {
 	own := file.FindEpoch(epoch)
 	memberCount := own.Roster.GetMemberCount()
 	c := &epochChains{
 		roster: own.Roster, records: records, starts: own.ComputeStartSequences(), losses: file.ListLosses(epoch),
 		gaps:   slices.DeleteFunc(file.ListGaps(), func(gap evidence.Gap) bool { return gap.Epoch != epoch }),
-		chains: make([]linkorder.ClosedChain, memberCount), held: linkorder.NewQueue(memberCount),
+		chains: make([]linkorder.ClosedChain, memberCount), held: linkorder.NewQueue(memberCount), checksumAttemptCount: nodeCount,
 	}
 	if successor := file.FindEpoch(epoch + 1); successor != nil {
 		c.gapEnd = successor.PreviousClosing.Certificate.Expiry.Add(c.roster.Limits.MaxReadingWidth)
@@ -85,9 +88,10 @@ func (c *epochChains) findStarts(ctx context.Context, node *upstream.Connection)
 			return loss.Sender == member.Name && loss.After.LastSequence < after && after <= loss.LastSequence
 		})
 		_, hasChecksum := c.records.findChecksum(member.Name)
+		needsRecord := after > c.starts[sender] && (hasChecksum || c.checksumAttemptCount > 0)
 		switch chain.Head, chain.Pending = (evidence.Head{}), nil; {
 		case chain.End.Height == 0:
-		case after > chain.End.LastSequence || after == chain.End.LastSequence && (!hasChecksum || after <= c.starts[sender]):
+		case after > chain.End.LastSequence || after == chain.End.LastSequence && !needsRecord:
 			chain.Head.Position = chain.End
 		case after <= c.starts[sender]:
 		case lossIndex >= 0:

@@ -211,7 +211,7 @@ func (f *verifiedFeed) confirmCoverage(ctx context.Context, attested attestedHea
 // fetchAttestedLinks sends the lines of each epoch up to f.attested, in the order of their stamps. It stops after turnEnd.
 func (f *verifiedFeed) fetchAttestedLinks(ctx context.Context, turnEnd time.Time) (isCovered bool, _ error) {
 	if f.chains == nil {
-		f.chains = newEpochChains(f.file, 1, &f.records)
+		f.chains = newEpochChains(f.file, 1, &f.records, len(f.nodes.nodes))
 	}
 	for {
 		isLast := f.chains.roster.Epoch == f.file.Roster.Epoch
@@ -237,7 +237,7 @@ func (f *verifiedFeed) fetchAttestedLinks(ctx context.Context, turnEnd time.Time
 			return err == nil, err
 		}
 		f.chains.passGaps()
-		f.chains = newEpochChains(f.file, f.chains.roster.Epoch+1, &f.records)
+		f.chains = newEpochChains(f.file, f.chains.roster.Epoch+1, &f.records, len(f.nodes.nodes))
 	}
 }
 
@@ -248,6 +248,9 @@ func (f *verifiedFeed) runFetch(ctx context.Context, fetch func(context.Context,
 	err := fetch(ctx, f.getConnection())
 	if err != nil && ctx.Err() != nil {
 		*shift = min(*shift+1, upstream.MaxTimeoutShift)
+	}
+	if err != nil {
+		f.chains.checksumAttemptCount--
 	}
 	return err
 }

@@ -16,7 +16,7 @@ type recordBuilder struct {
 	// position is after lines and passed. Its Checksums are those of the start.
 	position Position
 	lines    []streamLine
-	// passed has the last omitted record of each sender since the last progress line.
+	// passed has the last omitted record of each sender since the last progress line. That may be the one at the position of the start.
 	passed map[string]RecordChecksum
 }
 
@@ -57,8 +57,8 @@ func (b *recordBuilder) addBatch(roster *evidence.Roster, link *evidence.Link) (
 		switch record := roster.BuildRecord(link, index, &bulletin); {
 		case record.Sequence == after && hasChecksum && ComputeChecksum(&record) != checksum:
 			mismatch = newInvalidPositionError("the position names another record than %s sequence %d of the group", sender, after)
-		case record.Sequence <= after:
-		case b.selectsRecord(&record):
+		case record.Sequence < after || record.Sequence == after && hasChecksum:
+		case record.Sequence > after && b.selectsRecord(&record):
 			record.Body = bytes.Clone(record.Body) // A record that the consumer keeps must not keep its frame.
 			b.lines = append(b.lines, streamLine{Event: Event{Record: &record}})
 		default:
