@@ -435,7 +435,8 @@ func TestVerifiedFeedAddsOmittedChecksums(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 4)
 	c.nodes[0].publishBulletin(t, object{"body": "halt"}, http.StatusCreated)
-	options := client.SubscribeOptions{Roster: parseRoster(t, c.rosterPath), Position: client.Position{After: client.Sequences{"node-0": 1}}}
+	options := client.SubscribeOptions{Roster: parseRoster(t, c.rosterPath)}
+	options.Position.After = client.Sequences{"node-0": 1}
 	lacking := startFaultyUpstream(t, c.nodes[1], claimHeight(0))
 	lacking.startFault()
 	for expected, nodes := range map[uint64][]*node{1: {lacking.node, c.nodes[2]}, 0: {lacking.node}} {

@@ -123,19 +123,19 @@ func (c *Client) sendRequest(
 	return response, nil
 }
 
-// fetchJSON decodes the response into result, and returns its text. Decoding also detects a truncated response.
+// fetchJSON decodes the response into result. Decoding also detects a truncated response.
 func (c *Client) fetchJSON(
 	ctx context.Context, path string, parameters url.Values, body []byte, limits timeouts, result any,
-) ([]byte, error) {
+) error {
 	response, err := c.openDownload(ctx, path, parameters, body, limits)
-	if err != nil {
-		return nil, err
+	if err == nil {
+		defer response.Close()
+		_, err = decodeResponse(path, response, result)
 	}
-	defer response.Close()
-	return decodeResponse(path, response, result)
+	return err
 }
 
-// fetchDocument is fetchJSON for evidence, which a faulty node can send without end.
+// fetchDocument returns the text of evidence in JSON, which a faulty node can send without end.
 func (c *Client) fetchDocument(ctx context.Context, path string, parameters url.Values, body []byte, limits timeouts) ([]byte, error) {
 	response, err := c.openDownload(ctx, path, parameters, body, limits)
 	if err != nil {
@@ -166,7 +166,7 @@ func decodeResponse(path string, response io.Reader, result any) ([]byte, error)
 
 func getJSON[T any](ctx context.Context, c *Client, path string, parameters url.Values) (*T, error) {
 	value := new(T)
-	if _, err := c.fetchJSON(ctx, path, parameters, nil, lookupTimeouts, value); err != nil {
+	if err := c.fetchJSON(ctx, path, parameters, nil, lookupTimeouts, value); err != nil {
 		return nil, err
 	}
 	return value, nil

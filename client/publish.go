@@ -164,7 +164,7 @@ func (c *Client) postWithRetries(ctx context.Context, path string, ids []string,
 func (c *Client) postOnce(ctx context.Context, path string, body []byte, result any) (isRefused bool, err error) {
 	var isConnected atomic.Bool
 	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: func(httptrace.GotConnInfo) { isConnected.Store(true) }})
-	_, err = c.fetchJSON(ctx, path, nil, body, publishTimeouts, result)
+	err = c.fetchJSON(ctx, path, nil, body, publishTimeouts, result)
 	if problem, isProblem := errors.AsType[*Problem](err); isProblem {
 		return isRefusal(problem), err
 	}

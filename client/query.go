@@ -106,7 +106,7 @@ func (c *Client) GetPage(ctx context.Context, query Query, pageToken string) (*P
 	setParameter(parameters, "limit", query.PageSize)
 	setParameter(parameters, "page_token", pageToken)
 	var page Page
-	if _, err := c.fetchJSON(ctx, "/v1/bulletins", parameters, nil, scanTimeouts, &page); err != nil {
+	if err := c.fetchJSON(ctx, "/v1/bulletins", parameters, nil, scanTimeouts, &page); err != nil {
 		return nil, err
 	}
 	return &page, nil

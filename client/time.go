@@ -48,8 +48,7 @@ func (c *Client) GetFreshTime(ctx context.Context) (*TrustedTime, error) {
 // ResetTime makes the node forget its earlier time, so that it accepts what the sources now agree on. It needs a token
 // that may publish. Call it only if the sources are known to be right: it overrides the node's refusal of them.
 func (c *Client) ResetTime(ctx context.Context) error {
-	_, err := c.fetchJSON(ctx, "/v1/time/reset", nil, []byte{}, lookupTimeouts, &struct{}{})
-	return err
+	return c.fetchJSON(ctx, "/v1/time/reset", nil, []byte{}, lookupTimeouts, &struct{}{})
 }
 
 // GetRound returns a round. A node keeps it for at least a minute after serving it.

@@ -51,6 +51,5 @@ func (c *Client) GetUpgradeStatus(ctx context.Context) (*UpgradeStatus, error) {
 // It is idempotent: call it again after CodeOutcomeUnknown.
 func (c *Client) ApplyUpgrade(ctx context.Context, protocol uint64) error {
 	parameters := url.Values{"protocol": {strconv.FormatUint(protocol, 10)}}
-	_, err := c.fetchJSON(ctx, "/v1/upgrade", parameters, []byte{}, publishTimeouts, &struct{}{})
-	return err
+	return c.fetchJSON(ctx, "/v1/upgrade", parameters, []byte{}, publishTimeouts, &struct{}{})
 }

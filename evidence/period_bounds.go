@@ -17,8 +17,8 @@ func (v *periodVerifier) selectBoundFiles() {
 	}
 	for _, startFile := range startFiles {
 		for _, endFile := range endFiles {
-			trial := &periodVerifier{PeriodRequest: v.PeriodRequest, epochs: v.epochs, files: v.files, startFile: startFile, endFile: endFile}
-			trial.Visit = nil
+			trial := &periodVerifier{PeriodRequest: v.PeriodRequest, epochs: v.epochs, files: v.files}
+			trial.startFile, trial.endFile, trial.Visit = startFile, endFile, nil
 			err := trial.verifyChains()
 			if v.invalid = trial.invalid; len(v.invalid) > 0 {
 				return

@@ -2,12 +2,14 @@ package evidence_test
 
 import (
 	"bytes"
+	"fmt"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/hillcrest-clearing/quorate/evidence"
 	"github.com/hillcrest-clearing/quorate/internal/merkle"
+	"github.com/hillcrest-clearing/quorate/internal/testkit/knownbug"
 	"github.com/hillcrest-clearing/quorate/internal/testkit/testroster"
 )
 
@@ -214,4 +216,24 @@ func TestChainSkipsOpeningEntriesOnlyAtTheirDeclaredLoss(t *testing.T) {
 			t.Errorf("with a loss of %s the results are %v and %q, expected validity %t", sender, err, output, expected)
 		}
 	}
+}
+
+// Leaked keys confirm a genuine link again, an hour later. No digest covers a confirmation.
+func TestPinnedExportHasNoReleaseThatLeakedKeysChose(t *testing.T) {
+	t.Parallel()
+	h := newPinnedHistory("halt")
+	confirmed, forgedRelease := &h.deliveries[len(h.deliveries)-3], h.now.Add(time.Hour)
+	confirmed.Certificate = h.Certify(forgedRelease, h.listConfirmations(confirmed.Link)...)
+	var violation error
+	parts, err := h.successor.File.VerifyExport(bytes.NewReader(h.exportPeriod(h.period.Start, h.period.End)),
+		func(_ *evidence.Roster, bulletin *evidence.ExportedBulletin) error {
+			if bulletin.Release.Latest >= forgedRelease {
+				violation = fmt.Errorf("a pinned bulletin has the forged release time %s", bulletin.Release.Latest)
+			}
+			return nil
+		})
+	if err != nil || !evidence.ComputeCompleteness(parts).IsPinned {
+		violation = nil
+	}
+	knownbug.ExpectFailure(t, "K305", violation)
 }

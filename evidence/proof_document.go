@@ -154,9 +154,11 @@ func requireSameValue(path string, actual, expected jsontext.Value) error {
 	case kind == '{':
 		return requireSameObject(path, actual, expected)
 	case kind == '[':
-		if actualSpans, expectedSpans, err := decodeBoth[[]valueSpan](actual, expected); err != nil || len(actualSpans) == len(expectedSpans) {
+		actualSpans, expectedSpans, err := decodeBoth[[]valueSpan](actual, expected)
+		if err != nil || len(actualSpans) == len(expectedSpans) {
 			for index := 0; index < len(expectedSpans) && err == nil; index++ {
-				err = requireSameValue(fmt.Sprintf("%s/%d", path, index), actualSpans[index].getValue(actual), expectedSpans[index].getValue(expected))
+				elementPath := fmt.Sprintf("%s/%d", path, index)
+				err = requireSameValue(elementPath, actualSpans[index].getValue(actual), expectedSpans[index].getValue(expected))
 			}
 			return err
 		}

@@ -84,7 +84,7 @@ func (t *Tracer) ProveLinks(
 		}
 		var entries []*evidence.Ready
 		if entries, err = fetchEntries(ctx, firstHeights, lastHeights); err == nil && !extendTraces(chains, lastHeights, entries) {
-			err = fmt.Errorf("the node has not supplied the ready entries that lead from its links to the closing of epoch %d", roster.Epoch)
+			err = fmt.Errorf("the node has not supplied the ready entries from its links to the closing of epoch %d", roster.Epoch)
 		} else if err != nil && hasAdvanced && ctx.Err() != nil {
 			err = fmt.Errorf("%w: %w", ErrTraceUnfinished, err)
 		}
@@ -99,11 +99,12 @@ func (t *Tracer) listChains(
 	chains, ends, losses := map[int]*tracedChain{}, file.ListRetainedHeads(roster.Epoch), file.ListLosses(roster.Epoch)
 	for _, link := range links {
 		sender := link.Ready.Sender
-		if link.Ready.Height <= heights[sender] {
+		switch {
+		case link.Ready.Height <= heights[sender]:
 			return nil, fmt.Errorf("the link of %s at height %d was not requested", roster.Members[sender].Name, link.Ready.Height)
-		} else if link.Ready.Height > ends[sender].Height {
+		case link.Ready.Height > ends[sender].Height:
 			continue
-		} else if chains[sender] == nil {
+		case chains[sender] == nil:
 			chains[sender] = &tracedChain{fetchHeight: heights[sender]}
 		}
 		chains[sender].links = append(chains[sender].links, link.Ready)

@@ -3,11 +3,14 @@ package follower
 import (
 	"cmp"
 	"context"
+	"slices"
 	"time"
 
 	"github.com/hillcrest-clearing/quorate/evidence"
 	"github.com/hillcrest-clearing/quorate/internal/attestation"
+	"github.com/hillcrest-clearing/quorate/internal/chainproof"
 	"github.com/hillcrest-clearing/quorate/internal/health"
+	"github.com/hillcrest-clearing/quorate/internal/history"
 	"github.com/hillcrest-clearing/quorate/internal/nodeerror"
 	"github.com/hillcrest-clearing/quorate/internal/wait"
 )
@@ -21,8 +24,16 @@ func (f *Follower) GetHealth() health.State {
 	isCaughtUp := state.covered != nil && f.history.HasClosedEpochs()
 	return health.State{
 		CaughtUp: isCaughtUp, Live: isCaughtUp && f.freshness.isFresh(state.covered), HasQuorum: f.freshness.isFresh(state.latest),
-		HasStorage: !f.hasStorageFailed.Load(),
+		HasStorage: !f.hasStorageFailed.Load(), IsComparing: f.mayHaveForgedLinks(),
 	}
+}
+
+// mayHaveForgedLinks reports whether the stored chains of a forgeable epoch do not reach its closing yet. Their links may be from
+// before the follower knew that the keys were retired, or from an earlier release.
+func (f *Follower) mayHaveForgedLinks() bool {
+	return !f.history.HasClosedEpochs() && slices.ContainsFunc(f.history.ListParts(), func(part *history.Part) bool {
+		return part.IsClosed() && part.NeedsLinks() && chainproof.IsForgeable(f.GetRosterFile(), part.File.Roster.Epoch)
+	})
 }
 
 // GetCompleteThrough returns a time by which the history has whatever any honest member had delivered, or why the follower is not live.

@@ -38,7 +38,8 @@ func TestExportThatEndsAtACutoffIsNotCompleteForIt(t *testing.T) {
 	requireSuccess(t, err)
 	end := evidence.ComputeCompleteness(parts).DeliveredBy
 	for cutoff, expected := range map[evidence.Time]bool{end: false, end.Add(-4 * time.Second): true} {
-		if err := Verify(io.Discard, trusted, bytes.NewReader(export), Options{RequiresComplete: true, Cutoff: &cutoff}); (err == nil) != expected {
+		err := Verify(io.Discard, trusted, bytes.NewReader(export), Options{RequiresComplete: true, Cutoff: &cutoff})
+		if (err == nil) != expected {
 			t.Errorf("the error with the cutoff %s is %v, expected validity %t", cutoff, err, expected)
 		}
 	}
