@@ -1,0 +1,34 @@
+# F423, F424, K305: retired keys forged what a report, a follower and a subscription accept
+
+**Found by** a model-run check. K305 was a recorded limit of the fix for K32.
+
+**How it showed.** With a quorum of a closed epoch's retired keys, a forged batch passed both verifiers as `Pinned` (F423). One faulty upstream made a follower
+and `subscribe --roster` deliver forged bulletins, although they had the current roster (F424).
+
+**Cause.** One rule was broken in both: a link of such an epoch counts only if its digests lead to the closing. `Pinned` checked the end's epoch alone, and only members traced links.
+
+**Fix.** `Pinned` requires that each chain of every other part ends at the head of a trusted closing. `upstream.Connection.FetchLinks` passes each reply to
+`chainproof.Tracer`, which follows predecessor digests down from the closing, a declared loss or a stored link. A follower serves no read until its chains of such an
+epoch reach the closing. That also covers links that it stored under an earlier release, or before it knew of the retirement (K305, for followers).
+
+| Option | Why not |
+| --- | --- |
+| Export the opening entries up to each closing | Released verifiers refuse them as outside the range. |
+| Trace upward with `/v1/evidence/links` | Nothing is proven until the end, so a faulty upstream's turn would spoil the work of an honest one. It also transfers each payload again. |
+| Thin the trace around a reply's last link | The upstream chooses that height, and could make the reader drop its digests. The requested height is used. |
+
+**Cost.** The new endpoint `/v1/evidence/entries`. A follower or subscription that needs more than one reply of such an epoch needs an upstream that has it.
+The upstream reads a chain of 140,000 links fewer than four more times. No time was measured. An export of several epochs is not pinned if a sender restarted after
+its last bulletin of an epoch that has neither checkpoint, or if it has bulletins of an open epoch after its end.
+
+**Still open.**
+
+- K305: retired keys can choose the release time of a genuine link. No digest, closing or checkpoint covers a confirmation, and members hold different votes,
+  so a forged certificate looks like a second honest one. A pinned checkpoint could bound it only to a minute, and not in a proof.
+  A member's links from a release before K32's fix are still served until its chain meets the closing.
+- After an unmarked rollback (F3), the discarded branch has valid certificates in an open epoch. A follower now compares a reply with the attested digest before it
+  stores it, as a subscription did. A branch that ends below the attested head still passes. A trace from the attested heads would refuse it. But every catch-up would
+  then wait for a read of the whole remaining epoch before its first record, and would stop at every upstream of the previous release.
+
+**Tests.** The vector `periods/forged-earlier-epoch.export`, `TestBulletinsOfAnEpochAfterTheEndAreNotPinned`, `chainproof/tracer_test.go` and `acceptance/retired_keys_test.go`.
+Marked: `TestPinnedExportHasNoReleaseThatLeakedKeysChose` and `TestVerifiedFeedRefusesAShortBranchOfAnUnmarkedRollback`.
