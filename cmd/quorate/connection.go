@@ -7,7 +7,9 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"net/url"
 	"os"
+	"strings"
 	"syscall"
 	"time"
 
@@ -49,7 +51,7 @@ func (c *connection) bindCommand(command *cobra.Command, run func(node *client.C
 	const tokenUsage = "`FILE` whose first line is the token (QUORATE_TOKEN_FILE, or the token in QUORATE_TOKEN)"
 	if c.hasFailover {
 		flags.StringArrayVar(&c.urls, "url", nil, urlUsage+"; repeat it to fail over")
-		flags.StringArrayVar(&c.tokenFiles, "token-file", nil, tokenUsage+"; once, or once for each --url")
+		flags.StringArrayVar(&c.tokenFiles, "token-file", nil, tokenUsage+"; once for each --url, unless all have one host")
 	} else {
 		flags.StringVar(&c.url, "url", "", urlUsage)
 		flags.StringVar(&c.tokenFile, "token-file", "", tokenUsage)
@@ -71,13 +73,15 @@ func (c *connection) addStaleFlag(command *cobra.Command) {
 }
 
 // resolveSettings fills the unset flags: from --config if it is set, and otherwise from
-// the variables and then from QUORATE_CONFIG. It returns the token.
+// the variables and then from QUORATE_CONFIG. It returns the token. One that comes with a URL goes only to that host.
 func (c *connection) resolveSettings() (token string, err error) {
 	if c.configPath == "" {
-		c.configPath, c.url = os.Getenv("QUORATE_CONFIG"), cmp.Or(c.url, os.Getenv("QUORATE_URL"))
-		c.tokenFile, c.caFile = cmp.Or(c.tokenFile, os.Getenv("QUORATE_TOKEN_FILE")), cmp.Or(c.caFile, os.Getenv("QUORATE_CA_FILE"))
-		if c.tokenFile == "" {
-			token = os.Getenv("QUORATE_TOKEN")
+		variableURL := os.Getenv("QUORATE_URL")
+		c.configPath, c.url = os.Getenv("QUORATE_CONFIG"), cmp.Or(c.url, variableURL)
+		if c.caFile = cmp.Or(c.caFile, os.Getenv("QUORATE_CA_FILE")); c.tokenFile == "" && isSameHost(c.url, cmp.Or(variableURL, c.url)) {
+			if c.tokenFile = os.Getenv("QUORATE_TOKEN_FILE"); c.tokenFile == "" {
+				token = os.Getenv("QUORATE_TOKEN")
+			}
 		}
 	}
 	if c.configPath != "" {
@@ -85,9 +89,9 @@ func (c *connection) resolveSettings() (token string, err error) {
 		if err != nil {
 			return "", err
 		}
-		c.url = cmp.Or(c.url, settings.URL)
-		c.tokenFile = cmp.Or(c.tokenFile, settings.TokenFile)
-		c.caFile = cmp.Or(c.caFile, settings.CAFile)
+		if c.url, c.caFile = cmp.Or(c.url, settings.URL), cmp.Or(c.caFile, settings.CAFile); isSameHost(c.url, settings.URL) {
+			c.tokenFile = cmp.Or(c.tokenFile, settings.TokenFile)
+		}
 	}
 	switch {
 	case c.url == "":
@@ -95,13 +99,25 @@ func (c *connection) resolveSettings() (token string, err error) {
 	case token != "":
 		return token, nil
 	case c.tokenFile == "":
-		return "", fmt.Errorf("no token is set for %s: set --token-file, QUORATE_TOKEN_FILE or QUORATE_TOKEN", c.url)
+		return "", fmt.Errorf("no token is set for %s: set --token-file, QUORATE_TOKEN_FILE or QUORATE_TOKEN; "+
+			"the token of a settings file or of QUORATE_URL goes only to that host", c.url)
 	}
 	tokens, err := keyfile.ReadTokens(c.tokenFile)
 	if err != nil {
 		return "", fmt.Errorf("--token-file: %w", err)
 	}
 	return tokens[0], nil
+}
+
+// isSameHost ignores the ports, so that one token serves several nodes of one machine. An invalid URL equals only itself.
+func isSameHost(first, second string) bool {
+	getHost := func(address string) string {
+		if parsed, err := url.Parse(address); err == nil && parsed.Hostname() != "" {
+			return strings.ToLower(parsed.Hostname())
+		}
+		return address
+	}
+	return getHost(first) == getHost(second)
 }
 
 // newClients returns the client of the first node, and sets fallbacks.
@@ -113,14 +129,16 @@ func (c *connection) newClients(command *cobra.Command) (*client.Client, error) 
 	if len(c.tokenFiles) > 0 {
 		c.tokenFile = c.tokenFiles[0]
 	}
-	for index, url := range c.urls {
+	for index, address := range c.urls {
 		if index == 0 {
-			c.url = url
+			c.url = address
 			continue
 		}
 		other := *c
-		if other.url = url; len(c.tokenFiles) > 1 {
+		if other.url = address; len(c.tokenFiles) > 1 {
 			other.tokenFile = c.tokenFiles[index]
+		} else if !isSameHost(address, c.url) {
+			return nil, errors.New("--url names several hosts, which would all get one token: set --token-file once for each --url")
 		}
 		fallback, err := other.newClient(command)
 		if err != nil {

@@ -3,6 +3,7 @@ package main
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"net/http"
 	"net/http/httptest"
@@ -14,6 +15,7 @@ import (
 	"syscall"
 	"testing"
 
+	"github.com/hillcrest-clearing/quorate/internal/keyfile"
 	"github.com/hillcrest-clearing/quorate/internal/localcluster"
 )
 
@@ -144,5 +146,35 @@ func TestUnknownOutcomeAndTruncatedExport(t *testing.T) {
 	runQuorate(t, exitCodeFailure, "export", "--output", filepath.Join(directory, "export"))
 	if entries, err := os.ReadDir(directory); err != nil || len(entries) > 0 {
 		t.Errorf("a truncated export left %v, %v", entries, err)
+	}
+}
+
+func TestTokenGoesOnlyToItsHost(t *testing.T) {
+	const ownURL, otherURL = "http://127.0.0.1:7001", "http://127.0.0.2:7001"
+	directory := t.TempDir()
+	configPath, tokenPath := filepath.Join(directory, "config.toml"), filepath.Join(directory, "api-token")
+	if err := errors.Join(os.WriteFile(configPath, []byte(`api_listen = "127.0.0.1:7001"`), 0o600),
+		keyfile.CreateTokenFile(tokenPath)); err != nil {
+		t.Fatal(err)
+	}
+	for name, test := range map[string]struct {
+		flags      connection
+		variables  map[string]string
+		isAccepted bool
+	}{
+		"settings":                {connection{configPath: configPath, url: ownURL}, nil, true},
+		"settings and other host": {connection{configPath: configPath, url: otherURL}, nil, false},
+		"variable of settings":    {connection{}, map[string]string{"QUORATE_CONFIG": configPath, "QUORATE_URL": otherURL}, false},
+		"token of another URL":    {connection{url: otherURL}, map[string]string{"QUORATE_URL": ownURL, "QUORATE_TOKEN": "own"}, false},
+		"token without a URL":     {connection{url: otherURL}, map[string]string{"QUORATE_TOKEN": "other"}, true},
+		"fallback":                {connection{urls: []string{ownURL, otherURL}, tokenFiles: []string{tokenPath}}, nil, false},
+		"fallback with a token":   {connection{urls: []string{ownURL, otherURL}, tokenFiles: []string{tokenPath, tokenPath}}, nil, true},
+	} {
+		for _, variable := range []string{"QUORATE_CONFIG", "QUORATE_URL", "QUORATE_TOKEN", "QUORATE_TOKEN_FILE"} {
+			t.Setenv(variable, test.variables[variable])
+		}
+		if _, err := test.flags.newClients(nil); (err == nil) != test.isAccepted {
+			t.Errorf("%s: error is %v, expected a client: %t", name, err, test.isAccepted)
+		}
 	}
 }

@@ -2,6 +2,7 @@ package main
 
 import (
 	"fmt"
+	"os"
 	"slices"
 
 	"github.com/spf13/cobra"
@@ -45,6 +46,17 @@ func readRosterBefore(action rosterAction) func(*cobra.Command, []string) error 
 	}
 }
 
+// lockRosterDuring is readRosterBefore for an action that replaces the roster.
+func lockRosterDuring(action rosterAction) func(*cobra.Command, []string) error {
+	return func(command *cobra.Command, arguments []string) error {
+		run := func() error { return readRosterBefore(action)(command, arguments) }
+		if info, err := os.Stat(arguments[0]); err != nil || !info.Mode().IsRegular() {
+			return run()
+		}
+		return textfile.RunLocked(arguments[0], run)
+	}
+}
+
 func replaceRoster(path string, file *evidence.RosterFile) error {
 	text, err := file.Encode()
 	if err != nil {
@@ -78,7 +90,7 @@ It announces a new address of its own at its next start or epoch. FILE.addresses
 so that it outlasts a successor that replaces FILE.`,
 		Example: "  quorate roster set-address /etc/quorate/roster.json birch 10.2.0.11:7000",
 		Args:    cobra.ExactArgs(3),
-		RunE: readRosterBefore(func(command *cobra.Command, arguments []string, file *evidence.RosterFile) error {
+		RunE: lockRosterDuring(func(command *cobra.Command, arguments []string, file *evidence.RosterFile) error {
 			path, name, address := arguments[0], arguments[1], arguments[2]
 			index, found := file.Roster.FindMember(name)
 			if !found {

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"os"
 
 	"github.com/spf13/cobra"
 
@@ -57,14 +58,18 @@ In a successor without its closing, those that nobody has reviewed are replaced 
 }
 
 func saveAdoptedRoster(path string, adopted *evidence.RosterFile) error {
-	existing, err := config.ReadSignedRoster(path)
-	if errors.Is(err, fs.ErrNotExist) {
+	if _, err := os.Stat(path); errors.Is(err, fs.ErrNotExist) {
 		text, err := adopted.Encode()
 		if err != nil {
 			return err
 		}
 		return textfile.Create(path, text, textfile.PublicMode)
 	}
+	return textfile.RunLocked(path, func() error { return extendSavedRoster(path, adopted) })
+}
+
+func extendSavedRoster(path string, adopted *evidence.RosterFile) error {
+	existing, err := config.ReadSignedRoster(path)
 	if err == nil && existing.GetAdopted().IsRolledBackBy(adopted) {
 		existing = reconfig.FindCommonEpoch(existing, adopted)
 	}

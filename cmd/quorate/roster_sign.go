@@ -30,7 +30,7 @@ For a successor, this firm's signature is also its approval of the change.`,
   openssl pkeyutl -sign -rawin -inkey KEY -in message -out signature
   quorate roster sign roster.json --dir keys --signature signature`,
 		Args: cobra.ExactArgs(1),
-		RunE: readRosterBefore(func(command *cobra.Command, arguments []string, file *evidence.RosterFile) error {
+		RunE: lockRosterDuring(func(command *cobra.Command, arguments []string, file *evidence.RosterFile) error {
 			member, err := readOwnMember(directory)
 			if err != nil {
 				return err
@@ -98,7 +98,7 @@ func newRosterMergeCommand() *cobra.Command {
 Nothing is written if a copy has another digest or an invalid signature.`,
 		Example: "  quorate roster merge roster.json signed/*.json",
 		Args:    cobra.MinimumNArgs(2),
-		RunE: readRosterBefore(func(command *cobra.Command, arguments []string, file *evidence.RosterFile) error {
+		RunE: lockRosterDuring(func(command *cobra.Command, arguments []string, file *evidence.RosterFile) error {
 			for _, path := range arguments[1:] {
 				text, err := textfile.Read(path)
 				if err != nil {

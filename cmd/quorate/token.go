@@ -2,6 +2,7 @@ package main
 
 import (
 	"fmt"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -50,7 +51,12 @@ the others of its name, and keeps each limit that no flag replaces. Every limit 
 				}
 				rights.Expires = instant.ToTime()
 			}
-			counts, err := keyfile.AddToken(arguments[0], rights, outputPath)
+			counts, err := keyfile.AddToken(arguments[0], &rights, outputPath)
+			if limits := strings.Fields(rights.FormatAttributes()); err == nil && len(limits) > 1 {
+				fmt.Fprintf(command.OutOrStdout(), "The new token has the limits %s.\n", strings.Join(limits[1:], " "))
+			} else if err == nil {
+				fmt.Fprintln(command.OutOrStdout(), "The new token has no limits.")
+			}
 			return reportTokenEdit(command, arguments[0], rights.Name, counts, err)
 		},
 	}

@@ -18,7 +18,7 @@ func TestRightsSurviveTheFileAndAReplacement(t *testing.T) {
 		Expires: time.Date(2200, 1, 2, 3, 4, 5, 0, time.UTC),
 	}
 	for _, added := range []keyfile.Rights{rights, {Name: "desk"}} {
-		if _, err := keyfile.AddToken(path, added, ""); err != nil {
+		if _, err := keyfile.AddToken(path, &added, ""); err != nil {
 			t.Fatal(err)
 		}
 	}

@@ -59,13 +59,13 @@ func readValidTokens(path string, validate func(token string) error) (tokens []T
 	if err != nil {
 		return nil, err
 	}
-	attributesBySecret, isInvalid := map[string]string{}, map[string]bool{}
+	attributesBySecret, isInvalid, lineErrors := map[string]string{}, map[string]bool{}, findIncompleteLines(lines)
 	for index, line := range lines {
 		if !hasToken(line) {
 			continue
 		}
 		token, err := parseToken(line, validate)
-		attributes := token.FormatAttributes()
+		attributes, err := token.FormatAttributes(), cmp.Or(lineErrors[index], err)
 		if previous, isRepeated := attributesBySecret[token.Secret]; isRepeated && err == nil && previous != attributes {
 			err = errors.New("repeats an earlier token with other rights, expected one line for each token")
 		}

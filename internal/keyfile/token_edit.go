@@ -23,13 +23,13 @@ func CreateTokenFile(path string) error {
 type TokenCounts struct{ Previous, Current int }
 
 // AddToken adds a random token to the file at path, and writes it alone to a new file at outputPath, unless that is "".
-// It takes each zero field of rights from the newest token of that name, so that a replacement gains no right.
+// It sets each zero field of rights from the newest token of that name, so that a replacement gains no right.
 //
 // A token precedes the older ones of its name. The first one of a name is appended, since clients send the file's first token.
-func AddToken(path string, rights Rights, outputPath string) (TokenCounts, error) {
+func AddToken(path string, rights *Rights, outputPath string) (TokenCounts, error) {
 	secret, hasOutput := rand.Text(), false
 	counts, err := editTokenLines(path, func(lines []string) ([]string, error) {
-		index, err := inheritRights(lines, &rights)
+		index, err := inheritRights(lines, rights)
 		if err != nil {
 			return nil, fmt.Errorf("%s: %w", path, err)
 		}
@@ -42,9 +42,6 @@ func AddToken(path string, rights Rights, outputPath string) (TokenCounts, error
 		if outputPath != "" {
 			err = textfile.Create(outputPath, []byte(secret+"\n"), textfile.PrivateMode)
 			hasOutput = err == nil
-		}
-		if index > 0 && !strings.HasSuffix(lines[index-1], "\n") {
-			line = "\n" + line
 		}
 		return slices.Insert(lines, index, line), err
 	})
@@ -61,7 +58,7 @@ func inheritRights(lines []string, rights *Rights) (int, error) {
 	}
 	index := slices.IndexFunc(lines, func(line string) bool { return findName(line) == rights.Name })
 	if index < 0 {
-		return len(lines), nil
+		return len(lines), checkDeletedLimits(lines, rights)
 	}
 	previous, err := parseToken(lines[index], validateTokenSyntax)
 	if err != nil {
@@ -105,17 +102,32 @@ func editTokenLines(path string, edit func(lines []string) ([]string, error)) (c
 	if err := CheckPrivate(path); err != nil {
 		return counts, err
 	}
+	err = textfile.RunLocked(path, func() error {
+		lines, err := readCompleteLines(path)
+		if err != nil {
+			return err
+		}
+		counts.Previous = countTokens(lines)
+		if lines, err = edit(lines); err != nil {
+			return err
+		} else if counts.Current = countTokens(lines); counts.Current == 0 {
+			return newNoTokenError(path)
+		}
+		return textfile.Replace(path, []byte(strings.Join(updateLimitComments(lines), "")))
+	})
+	return counts, err
+}
+
+// readCompleteLines returns lines that each have a terminator. It refuses a wrapped or truncated line, which an edit would hide.
+func readCompleteLines(path string) ([]string, error) {
 	lines, err := readLines(path)
-	if err != nil {
-		return counts, err
+	lineErrors := findIncompleteLines(lines)
+	for index, line := range lines {
+		if lines[index] = strings.TrimSuffix(line, "\n") + "\n"; lineErrors[index] != nil {
+			return nil, fmt.Errorf("%s: line %d %w", path, index+1, lineErrors[index])
+		}
 	}
-	counts.Previous = countTokens(lines)
-	if lines, err = edit(lines); err != nil {
-		return counts, err
-	} else if counts.Current = countTokens(lines); counts.Current == 0 {
-		return counts, newNoTokenError(path)
-	}
-	return counts, textfile.Replace(path, []byte(strings.Join(lines, "")))
+	return lines, err
 }
 
 func countTokens(lines []string) (count int) {
