@@ -216,10 +216,8 @@ func (s *Server) publishContents(
 	ctx, cancel := context.WithDeadline(publish.WithClient(ctx, &query.token.client), start.Add(timeout))
 	defer cancel()
 	if sender := query.token; sender.Name != "" {
-		if s.audit.CommitEntry(ctx, sender.labelEntry(audit.NewSubmitEntry(decoded.contents))) != nil {
-			// The error names paths, so only the status has it.
-			return nil, newProblem(client.CodeStorageUnavailable,
-				"the node has not synced the audit line of token %s, so it has not accepted the request: see its status", sender.Name)
+		if err := s.commitAuditEntry(ctx, sender, audit.NewSubmitEntry(decoded.contents)); err != nil {
+			return nil, err
 		}
 	}
 	results, err := s.publishWithoutConflict(ctx, decoded)

@@ -34,6 +34,8 @@ func (s *Server) handleApplyRoster(response http.ResponseWriter, request *http.R
 	timeout := query.readTimeout()
 	if query.err != nil {
 		return query.err
+	} else if err := s.admitOperation(request, "roster "+file.Roster.GetDigest().String()); err != nil {
+		return err
 	}
 	ctx, cancel := context.WithTimeout(request.Context(), timeout)
 	defer cancel()

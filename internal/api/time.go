@@ -38,6 +38,8 @@ func (s *Server) readTime(ctx context.Context, isFresh bool) (timekeeper.Answer,
 func (s *Server) handleResetTime(response http.ResponseWriter, request *http.Request, _ *parameters) error {
 	if size, _ := io.ReadFull(request.Body, make([]byte, 1)); size > 0 {
 		return newInvalidRequest("the request has a body, expected none")
+	} else if err := s.admitOperation(request, ""); err != nil {
+		return err
 	}
 	if err := s.getBackend().GetTimekeeper().ResetTime(); errors.Is(err, clock.ErrUnavailable) {
 		return toProblem(err, client.CodeTimeUnavailable)

@@ -2,6 +2,7 @@ package api
 
 import (
 	"cmp"
+	"context"
 	"crypto/sha256"
 	"encoding/hex"
 	"fmt"
@@ -123,6 +124,35 @@ func (t *tokenChecker) authorizeRequest(request *http.Request, required role) (*
 	return nil, newProblem(client.CodeUnauthorized, "the token is not in this node's token_file or read_token_file")
 }
 
+// admitOperation precedes a change of the group or of the time, whose request has arrived whole. It checks the token again, and
+// logs the attempt with detail, since the change can outlast its request.
+func (s *Server) admitOperation(request *http.Request, detail string) error {
+	sender, err := s.tokens.authorizeRequest(request, roleOperate)
+	if err != nil {
+		return err
+	}
+	entry := audit.Entry{Event: audit.EventAttempt, Address: request.RemoteAddr, Request: describeRequest(request), Detail: detail}
+	if sender.Name == "" {
+		s.audit.AddEntry(sender.labelEntry(entry))
+		return nil
+	}
+	return s.commitAuditEntry(request.Context(), sender, entry)
+}
+
+// commitAuditEntry returns a problem unless entry, which precedes a request of the named token sender, is synced.
+func (s *Server) commitAuditEntry(ctx context.Context, sender *token, entry audit.Entry) error {
+	if s.audit.CommitEntry(ctx, sender.labelEntry(entry)) != nil {
+		// The error names paths, so only the status has it.
+		return newProblem(client.CodeStorageUnavailable,
+			"the node has not synced the audit line of token %s, so it has not accepted the request: see its status", sender.Name)
+	}
+	return nil
+}
+
+func describeRequest(request *http.Request) string {
+	return fmt.Sprintf("%s %.200s", request.Method, request.URL.Path)
+}
+
 // auditRequest logs a request that its token does not permit, a write that has failed, and any request of roleOperate.
 // err is the result of the request, and sender may be nil.
 func (s *Server) auditRequest(endpoint *endpoint, request *http.Request, sender *token, err error) {
@@ -137,6 +167,6 @@ func (s *Server) auditRequest(endpoint *endpoint, request *http.Request, sender 
 		}
 		entry.Event, entry.Code, entry.Detail = audit.EventRefusal, string(problem.Code), fmt.Sprintf("%.500s", problem.Detail)
 	}
-	entry.Request = fmt.Sprintf("%s %.200s", request.Method, request.URL.Path)
+	entry.Request = describeRequest(request)
 	s.audit.AddEntry(sender.labelEntry(entry))
 }

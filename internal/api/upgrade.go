@@ -51,6 +51,8 @@ func (s *Server) handleApplyUpgrade(response http.ResponseWriter, request *http.
 		return query.err
 	} else if protocol == 0 {
 		return newInvalidRequest("parameter protocol is missing, expected the staged_protocol that GET /v1/upgrade shows")
+	} else if err := s.admitOperation(request, fmt.Sprint("protocol ", protocol)); err != nil {
+		return err
 	}
 	ctx, cancel := context.WithTimeout(request.Context(), timeout)
 	defer cancel()

@@ -30,7 +30,7 @@ func (f *dayFile) syncAndClose() error {
 	return err
 }
 
-// fileWriter opens the current day's file again after each sync, so an operator may move any file away.
+// fileWriter writes only to the file that has the current day's name, so an operator may move any file away.
 type fileWriter struct {
 	directory string
 	// file is nil if it is not open.
@@ -52,8 +52,14 @@ func (w *fileWriter) commitLines(lines []byte) error {
 
 // writeLines returns, with an error, the lines that are not written whole.
 func (w *fileWriter) writeLines(lines []byte) (remainder []byte, err error) {
+	path := filepath.Join(w.directory, time.Now().UTC().Format(time.DateOnly)+".jsonl")
+	if w.file != nil && !textfile.IsOpenAt(w.file.File, path) {
+		if err, w.file = w.file.syncAndClose(), nil; err != nil {
+			return lines, err
+		}
+	}
 	if w.file == nil {
-		if w.file, err = openDayFile(w.directory); err != nil {
+		if w.file, err = openDayFile(path); err != nil {
 			return lines, err
 		}
 		w.isNameSynced = w.isNameSynced && !w.file.isNew
@@ -66,11 +72,10 @@ func (w *fileWriter) writeLines(lines []byte) (remainder []byte, err error) {
 }
 
 // openDayFile also terminates a line that a power loss or a full disk has truncated.
-func openDayFile(directory string) (*dayFile, error) {
-	if err := os.Mkdir(directory, textfile.PrivateDirectoryMode); err != nil && !errors.Is(err, fs.ErrExist) {
+func openDayFile(path string) (*dayFile, error) {
+	if err := os.Mkdir(filepath.Dir(path), textfile.PrivateDirectoryMode); err != nil && !errors.Is(err, fs.ErrExist) {
 		return nil, err
 	}
-	path := filepath.Join(directory, time.Now().UTC().Format(time.DateOnly)+".jsonl")
 	file, err := os.OpenFile(path, os.O_RDWR|os.O_APPEND|os.O_CREATE, textfile.PrivateMode)
 	if err != nil {
 		return nil, err

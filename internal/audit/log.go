@@ -34,6 +34,7 @@ const (
 	EventStop         = "stop"
 	EventSubmit       = "submit"
 	EventPublish      = "publish"
+	EventAttempt      = "attempt"
 	EventRequest      = "request"
 	EventRefusal      = "refusal"
 	EventTokenAdded   = "token_added"

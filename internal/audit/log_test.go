@@ -2,6 +2,7 @@ package audit
 
 import (
 	"context"
+	"errors"
 	"os"
 	"path/filepath"
 	"strconv"
@@ -91,14 +92,28 @@ func TestRefusalsBeyondTheBurstAreCounted(t *testing.T) {
 
 func TestTruncatedLineDoesNotJoinTheNext(t *testing.T) {
 	directory := t.TempDir()
-	if err := os.WriteFile(filepath.Join(directory, time.Now().UTC().Format(time.DateOnly)+".jsonl"), []byte(`{"ti`), 0o600); err != nil {
+	path := filepath.Join(directory, "2027-01-06.jsonl")
+	if err := os.WriteFile(path, []byte(`{"ti`), 0o600); err != nil {
 		t.Fatal(err)
 	}
-	file, err := openDayFile(directory)
+	file, err := openDayFile(path)
 	if err != nil {
 		t.Fatal(err)
 	}
 	if err := file.syncAndClose(); err != nil || readLog(directory) != "{\"ti\n" {
 		t.Errorf("the log is %q with error %v, expected a terminated line", readLog(directory), err)
+	}
+}
+
+func TestLineGoesToNoFileThatWasMovedAway(t *testing.T) {
+	writer := &fileWriter{directory: filepath.Join(t.TempDir(), DirectoryName)}
+	if _, err := writer.writeLines([]byte("before\n")); err != nil {
+		t.Fatal(err)
+	}
+	if err := errors.Join(os.Remove(writer.file.Name()), writer.commitLines([]byte("after\n"))); err != nil {
+		t.Fatal(err)
+	}
+	if text := readLog(writer.directory); text != "after\n" {
+		t.Errorf("the directory has %q, expected the line that follows the move", text)
 	}
 }

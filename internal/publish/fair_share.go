@@ -21,8 +21,8 @@ const (
 // Client is the origin of requests. Those of one Name keep their order, and have one share of the queue.
 type Client struct {
 	Name string
-	// RecordSequences, if not nil, gets the sequences of the client's bulletins when they are signed. It must not block.
-	// If their batch is dropped, those sequences are assigned again.
+	// RecordSequences, if not nil, gets the sequences of the client's bulletins once they are delivered. It must not block.
+	// Until then, another process with the member's key can assign them to other bulletins.
 	RecordSequences func(first, last uint64)
 }
 
@@ -196,7 +196,6 @@ func (p *Publisher) recordBatch(batch *evidence.Batch, segments []segment) {
 	if emptyCount > 0 {
 		p.queue = slices.DeleteFunc(p.queue, segment.isEmpty)
 	}
-	reportSequences(batch.FirstSequence, segments)
 }
 
 // reportSequences calls RecordSequences once for each run of segments that have the same client.

@@ -43,13 +43,19 @@ func TestClientsAlternateAndKeepTheirOrder(t *testing.T) {
 	queueClientRequest(t, queue, a, "a5")
 	queueClientRequest(t, queue, b, "b0", "b1", "b2", "b3")
 	var batches []string
+	var deliveries []evidence.Delivery
 	for index := range 6 {
 		if index == 2 {
 			queueClientRequest(t, queue, c, "c0")
 		}
-		_, ids := proposeItems(t, queue, 2, uint64(2*index+1))
-		batches = append(batches, ids)
+		batch, ids := proposeItems(t, queue, 2, uint64(2*index+1))
+		link := &evidence.Link{Subject: batch, Ready: &evidence.Ready{Subject: batch.Digest}}
+		batches, deliveries = append(batches, ids), append(deliveries, evidence.Delivery{Link: link})
 	}
+	if len(ranges) > 0 {
+		t.Errorf("recorded sequences are %q before their delivery, expected none", ranges)
+	}
+	queue.SettleDeliveries(deliveries)
 	if expected := []string{"a0 a1", "b0 b1", "c0 a2", "b2 b3", "a3 a4", "a5"}; !slices.Equal(batches, expected) {
 		t.Errorf("batches are %q, expected %q", batches, expected)
 	}

@@ -157,8 +157,11 @@ func (p *Publisher) SettleDeliveries(deliveries []evidence.Delivery) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	for _, delivery := range deliveries {
-		batchIndex := 0
-		for _, delivered := range p.takeBatch(delivery.Ready.Subject) {
+		batchIndex, segments := 0, p.takeBatch(delivery.Ready.Subject)
+		if len(segments) > 0 {
+			reportSequences(delivery.GetBatch().FirstSequence, segments)
+		}
+		for _, delivered := range segments {
 			for index := delivered.from; index < delivered.to; index++ {
 				item := &delivered.request.items[index]
 				item.link, item.batchIndex = delivery.Link, batchIndex

@@ -61,7 +61,7 @@ func TestIDsAreReservedUntilTheLastBulletinIsDelivered(t *testing.T) {
 		if holder := queue.tryReserveIDs(retry); holder != queued || len(queue.reservedIDs) != 2 {
 			t.Fatalf("holder is %p and %d ids are reserved, expected %p and 2", holder, len(queue.reservedIDs), queued)
 		}
-		link := &evidence.Link{Ready: &evidence.Ready{Subject: batch.Digest}}
+		link := &evidence.Link{Ready: &evidence.Ready{Subject: batch.Digest}, Subject: batch}
 		queue.SettleDeliveries([]evidence.Delivery{{Link: link}})
 	}
 	<-queued.done
@@ -134,7 +134,8 @@ func TestPartlyDeliveredRequestIsWithdrawnWithUnknownOutcome(t *testing.T) {
 	delivered, dropped := proposeFirstItem(queue), proposeFirstItem(queue)
 	queue.RequeueBatches([]*evidence.Batch{dropped})
 	queue.withdrawRequest(queued)
-	queue.SettleDeliveries([]evidence.Delivery{{Link: &evidence.Link{Ready: &evidence.Ready{Subject: delivered.Digest}}}})
+	link := &evidence.Link{Ready: &evidence.Ready{Subject: delivered.Digest}, Subject: delivered}
+	queue.SettleDeliveries([]evidence.Delivery{{Link: link}})
 	<-queued.done
 	requireError(t, queued.err, nodeerror.ErrOutcomeUnknown)
 	if len(queue.queue) != 0 || queue.queuedBytes.Load() != 0 {
