@@ -33,17 +33,16 @@ func (r *Rivals) ConfirmRollback(ctx context.Context, last *history.Part, rival 
 }
 
 // CheckLastDeliveries fails if the epoch of last has delivered a link after the recovery of rival
-// that rolls it back, and so has outlasted it.
+// that rolls it back, and so has outlasted it. It also fails while it cannot tell.
 func CheckLastDeliveries(ctx context.Context, last *history.Part, rival *evidence.RosterFile) error {
-	reader, floor := last.Store.NewLinkReader(), last.File.FindRollbackFloor(rival)
-	for sender, head := range last.Store.GetHeads() {
-		// No peer repairs a link of a rolled-back epoch, so an unreadable head does not count.
-		link, err := reader.ReadLink(ctx, sender, head.Height)
-		if err == nil && evidence.ComputeSequenceLimit(link.Stamp.Earliest) > floor {
+	floor := last.File.FindRollbackFloor(rival)
+	links, err := readLastLinks(ctx, last)
+	for _, link := range links {
+		if evidence.ComputeSequenceLimit(link.Stamp.Earliest) > floor {
 			return fmt.Errorf("epoch %d has delivered a link of %s, after that recovery", last.File.Roster.Epoch, link.Stamp.Earliest)
 		}
 	}
-	return ctx.Err()
+	return err
 }
 
 // addPeer returns the number of members of own whose rival has digest.
