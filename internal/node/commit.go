@@ -141,7 +141,7 @@ func (n *Node) commitWrite(audit *voteAudit) error {
 	}
 	err := n.writeWatch.timeWrite(n.counter, func() error {
 		// The superblock is durable before the first vote, so the signers of a certificate count as intact after a power loss.
-		if err := n.superblock.PrepareCommit(n.roster.Epoch, isRejoined); err != nil {
+		if err := n.superblock.PrepareCommit(n.roster.Epoch, isRejoined || write.EndsRejoin); err != nil {
 			return err
 		}
 		return n.store.CommitAndNotify([]store.Write{write.Write}, confirmSync)

@@ -14,6 +14,8 @@ type Write struct {
 	durable.Write
 	// Dropped are this member's batches that will never be delivered, once Deliveries is stored.
 	Dropped []*evidence.Batch
+	// EndsRejoin is true if the earlier writes have restored all votes that the disk lacked. The caller records that before the sync.
+	EndsRejoin bool
 }
 
 // CertificateSet measures the memory of certificates that many links share.

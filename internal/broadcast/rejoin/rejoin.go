@@ -41,6 +41,8 @@ type Rejoin struct {
 	awaitedPeers []int
 	// hasMergedAll is true once the state that has led to verdictRecover is on disk.
 	hasMergedAll bool
+	// isDiskIntact is true if the disk had all votes at the start.
+	isDiskIntact bool
 	// connectedAt is when a peer last became reachable, and noQuorumAt when this member last lacked a quorum.
 	connectedAt, noQuorumAt time.Duration
 
@@ -94,6 +96,7 @@ func New(member *local.Member, writes *commit.Queue, ports Ports) *Rejoin {
 	return &Rejoin{
 		member: member, writes: writes, ports: ports, wait: newExpiryWait(member, member.Now),
 		guard: newRestoreGuard(member, ports.GetHead), requests: newLockRequests(member, ports),
+		isDiskIntact: member.VoterState.HasAllVotes(),
 	}
 }
 
@@ -346,6 +349,18 @@ func (r *Rejoin) tryFinish() {
 	}
 	if hasAllReachable || member.Now.Counter >= r.finishAt {
 		r.answers, r.answerCount, r.requests = nil, 0, newLockRequests(member, r.ports)
-		r.writes.RunAfterSync(func() { member.VoterState = wire.VoterRejoined })
+		r.writes.RunAfterSync(r.allowVotes)
 	}
+}
+
+// allowVotes follows the sync of the merged state. An echo vote follows no sync, so the disk first records that it has all votes.
+// After a restart, the signers of a certificate would otherwise report lost state, which liars can turn into a recovery.
+func (r *Rejoin) allowVotes() {
+	setRejoined := func() { r.member.VoterState = wire.VoterRejoined }
+	if r.isDiskIntact {
+		setRejoined()
+		return
+	}
+	r.writes.EditWrite(0).EndsRejoin = true
+	r.writes.RunAfterSync(setRejoined)
 }

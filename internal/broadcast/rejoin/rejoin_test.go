@@ -80,6 +80,9 @@ func (r *testedRejoin) answer(summary wire.Summary, peers ...int) {
 func (r *testedRejoin) requireComplete(expected bool) {
 	r.T.Helper()
 	r.RunTicks(4*r.Member.GetReplyTimeout(), r.Tick)
+	if !r.isDiskIntact && r.Writes.HasWrite() {
+		r.SyncWrite()
+	}
 	roletest.RequireEqual(r.T, "IsComplete", r.IsComplete(), expected)
 }
 

@@ -114,3 +114,13 @@ func TestUnlockedLinksDelayARejoinOnlyWhileTheGroupDoesNotVote(t *testing.T) {
 		r.requireComplete(isComplete)
 	}
 }
+
+// An echo vote follows no sync. A voter that restarted would otherwise report an empty directory, although it has lost nothing.
+func TestFirstStartVotesOnlyOnceTheDiskRecordsTheRejoin(t *testing.T) {
+	r := startQueryAs(t, empty, 0)
+	r.answerAs(empty, empty, empty, empty)
+	r.RunTicks(4*r.Member.GetReplyTimeout(), r.Tick)
+	roletest.RequireEqual(t, "IsComplete before a sync", r.IsComplete(), false)
+	roletest.RequireEqual(t, "EndsRejoin", r.SyncWrite().EndsRejoin, true)
+	roletest.RequireEqual(t, "IsComplete after the sync", r.IsComplete(), true)
+}
