@@ -101,7 +101,7 @@ func (g *Gap) computeEarliest() evidence.Time {
 			earliest = max(earliest, precedingTime.Add(-limits.MaxStampWidth))
 		}
 	}
-	raiseBound(p.File.GetStartTime())
+	raiseBound(p.findStartBound())
 	if head.LastSequence < g.First {
 		raiseBound(p.findOpeningTime(member, head))
 	}
@@ -110,6 +110,16 @@ func (g *Gap) computeEarliest() evidence.Time {
 		raiseBound(record.Interval.Earliest, err == nil)
 	}
 	return earliest
+}
+
+// findStartBound returns a time before which the closed part p had no link. A restored group may have repeated the closing
+// that starts p, long after the lost history. It then has no link of p, and the start of the previous epoch counts.
+func (p *Part) findStartBound() (start evidence.Time, isKnown bool) {
+	file, heads := p.File, p.end.Load().closing.Heads
+	for file.Predecessor != nil && !slices.ContainsFunc(heads, func(head evidence.Position) bool { return head.Height > 0 }) {
+		file, heads = file.Predecessor, file.PreviousClosing.Heads
+	}
+	return file.GetStartTime()
 }
 
 // findOpeningTime returns the start of the stamp of head.Opening, if the store can read that link.
