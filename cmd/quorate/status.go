@@ -87,6 +87,9 @@ func printSummary(output io.Writer, status *client.Status) {
 			fmt.Fprintf(output, "Not counted\t%s\n", terminal.Escape(strings.Join(status.FailedMembers, ", ")))
 		}
 	}
+	if len(status.Gaps) > 0 {
+		fmt.Fprintln(output, "Restored\tfrom backups, which undoes any roster change that they lacked: check the members and their keys")
+	}
 	if len(status.Upstreams) == 0 {
 		fmt.Fprintf(output, "Trusted time\t%s\n", trustedTime)
 	} else {

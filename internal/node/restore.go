@@ -25,3 +25,18 @@ func (n *Node) getVoterState() wire.VoterState {
 	}
 	return state
 }
+
+// logRestoredMembers follows the start of a recovery's epoch. No node can tell whether the lost history had a later roster.
+func (n *Node) logRestoredMembers() {
+	signed := n.history.ListParts()[n.roster.Epoch-1].File
+	for signed.Roster.IsSelfSuccessor {
+		signed = signed.Predecessor
+	}
+	var names []string
+	for _, member := range signed.Roster.Members {
+		names = append(names, member.Name)
+	}
+	n.logger.Warn("the restore has undone any roster change that no backup or roster_file had: "+
+		"if the members have signed a later roster than this one, repeat its removals and new keys now",
+		"signed_epoch", signed.Roster.Epoch, "roster", signed.Roster.GetDigest(), "members", names)
+}

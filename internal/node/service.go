@@ -249,6 +249,9 @@ func (n *Node) logEpoch() {
 		n.logger.Error("this node's key is not in the adopted roster: it only serves its records", "epoch", epoch)
 	case epoch > 1:
 		n.logger.Info("epoch started", "epoch", epoch, "roster", n.roster.GetDigest())
+		if n.roster.IsRecovery() {
+			n.logRestoredMembers()
+		}
 	}
 }
 
