@@ -54,6 +54,8 @@ type Config struct {
 	VoterState wire.VoterState
 	// IsCopy is true if VoterState is wire.VoterRestored because the disk is a marked or recognized copy.
 	IsCopy bool
+	// SequenceFloor is that of the last recovery, in Roster's epoch or an earlier one.
+	SequenceFloor uint64
 	// SkippedPeers are the members for whose backups a restored group does not wait.
 	SkippedPeers []int
 	// ForcesCollectors makes a small group poll as a large one does. It is slower there, and lets tests cover more schedules.

@@ -48,7 +48,7 @@ type roles struct {
 
 func newRoles(config Config, heads []evidence.Head, locks durable.Locks, now Now) *roles {
 	member, writes := local.NewMember(config.Roster, config.Self, config.Signer, config.Seed, now), commit.NewQueue()
-	member.VoterState = config.VoterState
+	member.VoterState, member.SequenceFloor = config.VoterState, config.SequenceFloor
 	r := &roles{member: member, writes: writes, hasDuplicateKey: make([]bool, len(heads)), isSealed: !config.Roster.IsTwoPhase()}
 	r.state = voter.NewState(member, writes, heads, locks.Equivocations)
 	r.ledger = voter.NewLedger(r.state, r)

@@ -59,8 +59,8 @@ func (c *Closer) advanceBallot() {
 	elapsed := now - c.ballot.expiry.Add(-c.Roster.Limits.BlockLifetime)
 	if c.canSign() && elapsed >= interval/8 && !c.ballot.hasRequestedTips {
 		c.ballot.hasRequestedTips = true
-		if c.requestMissingTips(); c.isRecovering() {
-			c.computeRecovery() // It starts the fetches for the bounds of the losses.
+		if c.requestMissingTips(); c.peers[c.Self].status.Reason == ReasonRecovery {
+			c.prepareRecovery()
 		}
 	}
 	if c.canSign() && elapsed >= interval/4 {

@@ -55,6 +55,8 @@ type Config struct {
 	// FindLinkBounds returns those of a link whose certificate the member has verified. Otherwise it has the link fetched
 	// from holders, without blocking. Only a recovery calls it and ListMissingLinks.
 	FindLinkBounds func(id LinkID, holders []int) (_ LinkBounds, isFound bool)
+	// HasPostdatedLinks reports whether a sender's last link may have a sequence above its stamp in microseconds.
+	HasPostdatedLinks func() bool
 }
 
 // Outgoing is a message and its destination, which is never this member.
@@ -87,6 +89,9 @@ type Closer struct {
 	sealedAt time.Duration
 	// needsRecovery is the last argument of SetRecoveryNeed. mayLackVotes stays true from then until the engine has rejoined.
 	needsRecovery, mayLackVotes bool
+	// isFloorPostdated is true once the member has found that the last sequence floor was above the time.
+	// hasPostdatedLinks is the result of HasPostdatedLinks in this ballot.
+	isFloorPostdated, hasPostdatedLinks bool
 	// lossStatements is nil, or has the f+1 that authorize this member's proposal of a recovery.
 	lossStatements []Statement
 	// senders is indexed by sender. It is nil until the member has rejoined or needs a recovery.

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/hillcrest-clearing/quorate/evidence"
+	"github.com/hillcrest-clearing/quorate/internal/broadcast/chain"
 )
 
 // A recovery closes an epoch that may have lost votes into a self-successor. Its sequence floor is the start of its ballot,
@@ -21,6 +22,7 @@ const lossStatementLifetimes = 3
 // SetRecoveryNeed takes the result of broadcast.View.NeedsRecovery. It precedes each Tick, and has the state of the same instant.
 func (c *Closer) SetRecoveryNeed(now Now, needsRecovery bool) {
 	c.now, c.needsRecovery, c.mayLackVotes = now, needsRecovery, c.mayLackVotes || needsRecovery
+	c.isFloorPostdated = c.isFloorPostdated || now.HasTime && c.GetSequenceFloor() > evidence.ComputeSequenceLimit(now.Time.Latest)
 	if !needsRecovery || now.Counter < c.nextStatementAt {
 		return
 	}
@@ -86,12 +88,32 @@ func (c *Closer) ListRecoveryBlockers() []int {
 
 // computeRecovery returns the only one that this member proposes or prepares in the current ballot.
 func (c *Closer) computeRecovery() (_ evidence.Recovery, isKnown bool) {
-	start, own := c.ballot.expiry.Add(-c.Roster.Limits.BlockLifetime), c.peers[c.Self].status
-	if c.sealedBy == 0 || start < c.sealedBy || own == nil || own.Reason != ReasonRecovery {
+	floor, hasFloor := c.computeFloor()
+	own := c.peers[c.Self].status
+	if !hasFloor || own == nil || own.Reason != ReasonRecovery {
 		return evidence.Recovery{}, false
 	}
 	losses, isKnown := c.computeLosses(own)
-	return evidence.Recovery{SequenceFloor: evidence.ComputeSequenceLimit(start), Losses: losses}, isKnown
+	return evidence.Recovery{SequenceFloor: floor, Losses: losses}, isKnown
+}
+
+// computeFloor returns the start of the ballot in microseconds. isValid is false if a lost sequence may exceed that.
+func (c *Closer) computeFloor() (floor uint64, isValid bool) {
+	start := c.ballot.expiry.Add(-c.Roster.Limits.BlockLifetime)
+	floor = evidence.ComputeSequenceLimit(start)
+	mayBeIssued := c.isNearLastFloor(floor) && (c.isFloorPostdated || c.hasPostdatedLinks)
+	return floor, c.sealedBy != 0 && start >= c.sealedBy && !mayBeIssued
+}
+
+func (c *Closer) isNearLastFloor(floor uint64) bool {
+	return floor < c.GetSequenceFloor()+chain.PostdatedSequenceCount
+}
+
+// prepareRecovery runs once in each ballot, before its proposal.
+func (c *Closer) prepareRecovery() {
+	floor, _ := c.computeFloor()
+	c.hasPostdatedLinks = c.isNearLastFloor(floor) && c.HasPostdatedLinks()
+	c.computeRecovery() // It starts the fetches for the bounds of the losses.
 }
 
 // buildRecoveryProposal returns nil if the member cannot propose one.

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/hillcrest-clearing/quorate/evidence"
+	"github.com/hillcrest-clearing/quorate/internal/broadcast/chain"
 	"github.com/hillcrest-clearing/quorate/internal/testkit/testroster"
 )
 
@@ -251,5 +252,34 @@ func TestSealHasNoRecoveryThatNoQuorumHasPrepared(t *testing.T) {
 	}
 	if _, err := s.decoder.Decode(3, encodeMessage(5000, true)); err == nil || !strings.Contains(err.Error(), "has 5000 losses") {
 		t.Errorf("the error of a proposal is %v, expected one that names its 5000 losses", err)
+	}
+}
+
+func TestFloorExceedsTheSequencesAboveAPostdatedFloor(t *testing.T) {
+	t.Parallel()
+	for name, test := range map[string]struct {
+		floorOffset       time.Duration
+		hasPostdatedLinks bool
+		minDistance       uint64
+	}{
+		"a past floor":                      {-time.Second, false, 1},
+		"a floor in the future":             {5 * time.Second, false, chain.PostdatedSequenceCount},
+		"a past floor with postdated links": {-time.Second, true, chain.PostdatedSequenceCount},
+	} {
+		first, lastFloor := testroster.NewFirstEpoch(4), evidence.ComputeSequenceLimit(startTime.Add(test.floorOffset))
+		s := newSimulationOf(t, 0, first.Recover(evidence.Recovery{SequenceFloor: lastFloor}, first.GetStartHeads(), startTime), 0)
+		for _, p := range s.processes {
+			p.hasPostdatedLinks = test.hasPostdatedLinks
+		}
+		s.restoreAll()
+		for s.now < 20*time.Second && s.decidedTerms == nil {
+			s.runTick()
+		}
+		if test.minDistance > 1 && s.decidedTerms == nil {
+			s.now += chain.PostdatedSequenceCount * time.Microsecond
+		}
+		if floor := s.runUntilDecided(s.now + 15*time.Second).Roster.SequenceFloor; floor < lastFloor+test.minDistance {
+			t.Errorf("%s: the next floor is %d above it, expected at least %d", name, floor-lastFloor, test.minDistance)
+		}
 	}
 }

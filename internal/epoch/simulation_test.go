@@ -37,9 +37,9 @@ type process struct {
 	isRejoining, isWiped bool
 	rejoinAt             time.Duration
 
-	needsRecovery bool
-	missingLinks  []evidence.Loss
-	skippedPeers  []int
+	needsRecovery, hasPostdatedLinks bool
+	missingLinks                     []evidence.Loss
+	skippedPeers                     []int
 }
 
 type transfer struct {
@@ -105,7 +105,7 @@ func (s *simulation) startProcess(p *process) {
 	key := s.epoch.NodeKeys[p.member]
 	config := Config{RosterFile: s.epoch.File, Self: p.member, Signer: key, Lottery: election.NewLottery(s.epoch.Roster, p.member, key)}
 	config.ListMissingLinks = func(bool) ([]evidence.Loss, bool) { return p.missingLinks, false }
-	config.SkippedPeers = p.skippedPeers
+	config.SkippedPeers, config.HasPostdatedLinks = p.skippedPeers, func() bool { return p.hasPostdatedLinks }
 	if p.Closer != nil {
 		config.GetPin = p.GetPin
 	}

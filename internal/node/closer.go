@@ -73,6 +73,7 @@ func newCloserDriver(node *Node, part *history.Part) *closerDriver {
 		missing, isProvisional := reconfig.ListMissingLinks(node.history, isBehind)
 		return missing, isPending || isProvisional
 	}
+	config.HasPostdatedLinks = func() bool { return reconfig.HasPostdatedLinks(context.Background(), node.history) }
 	config.StoreLinks = func(links []evidence.Delivery) bool {
 		err := part.StorePreparedLinks(links)
 		if err != nil {

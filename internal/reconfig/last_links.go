@@ -3,6 +3,7 @@ package reconfig
 import (
 	"context"
 	"fmt"
+	"slices"
 
 	"github.com/hillcrest-clearing/quorate/evidence"
 	"github.com/hillcrest-clearing/quorate/internal/history"
@@ -25,4 +26,19 @@ func readLastLinks(ctx context.Context, part *history.Part) (links []evidence.De
 		}
 	}
 	return links, ctx.Err()
+}
+
+// HasPostdatedLinks is epoch.Config.HasPostdatedLinks, for the epochs since the last recovery. A link that it cannot read may be one.
+func HasPostdatedLinks(ctx context.Context, stored *history.History) bool {
+	floor := stored.GetLastPart().File.GetSequenceFloor()
+	isPostdated := func(link evidence.Delivery) bool {
+		return link.GetHead().LastSequence > evidence.ComputeSequenceLimit(link.Stamp.Latest)
+	}
+	return slices.ContainsFunc(stored.ListParts(), func(part *history.Part) bool {
+		if part.File.GetSequenceFloor() != floor {
+			return false
+		}
+		links, err := readLastLinks(ctx, part)
+		return err != nil || slices.ContainsFunc(links, isPostdated)
+	})
 }

@@ -69,3 +69,13 @@ func TestUnreadableHeadsRollNoEpochBack(t *testing.T) {
 		t.Errorf("the error for a later recovery is %v, expected none", err)
 	}
 }
+
+func TestLinkBelowItsSequenceFloorIsPostdated(t *testing.T) {
+	t.Parallel()
+	for floorOffset, expected := range map[time.Duration]bool{-time.Hour: false, time.Hour: true} {
+		opened := openWithLink(t, recoverAt(testroster.NewFirstEpoch(4), floorOffset), new(atomic.Bool))
+		if actual := HasPostdatedLinks(t.Context(), opened); actual != expected {
+			t.Errorf("with a floor %s after the link, HasPostdatedLinks is %t, expected %t", floorOffset, actual, expected)
+		}
+	}
+}

@@ -49,6 +49,8 @@ type Member struct {
 	Self   int
 	Signer evidence.Signer
 	Random *rand.Rand
+	// SequenceFloor is that of the last recovery, in Roster's epoch or an earlier one.
+	SequenceFloor uint64
 	// ProcessID is random. It tells peers which messages come from the same start.
 	ProcessID uint64
 	// VoterState is wire.VoterRejoined once the member may vote. Until then it describes the data directory.

@@ -103,7 +103,7 @@ func (v *Voter) SelectEchoable(relay int, entries []evidence.Entry) (echoable []
 	links := stream.appendLinks(nil, len(stream.locks))
 	for _, link := range chain.BuildContinuation(roster, stream.getHead(len(stream.locks)), entries, now.Time.Latest) {
 		batch := link.GetBatch()
-		if links = append(links, link); !chain.FitsWindow(roster, links) || batch != nil && isAhead(stream, batch, now.Time) {
+		if links = append(links, link); !chain.FitsWindow(roster, links) || batch != nil && v.isAhead(stream, batch, now.Time) {
 			break
 		}
 		v.state.Equivocations.RecordEntry(link.Subject)
@@ -127,7 +127,7 @@ func (v *Voter) admitsEntry(stream *stream, entry evidence.Entry, arrival eviden
 	roster, now, limits := v.state.member.Roster, v.state.member.Now.Counter, &v.limits[stream.sender]
 	var isAdmitted bool
 	if batch, isBatch := entry.(*evidence.Batch); isBatch {
-		isAdmitted = !isAhead(stream, batch, arrival) &&
+		isAdmitted = !v.isAhead(stream, batch, arrival) &&
 			limits.byteRate.TryCharge(now, chain.ComputeByteCost(roster, int64(batch.Size)), 2*chain.ComputeByteBurst(roster))
 	} else {
 		isAdmitted = limits.openingRate.TryCharge(now, chain.OpeningInterval, openingBurst*chain.OpeningInterval)
@@ -140,9 +140,12 @@ func (v *Voter) admitsEntry(stream *stream, entry evidence.Entry, arrival eviden
 
 // isAhead reports whether batch has a sequence or an Accepted after arrival. The sequence floor of a later recovery is thus above
 // every sequence that the group can have lost. A head above the time is that of a recovery during which more than f sources were ahead.
-func isAhead(stream *stream, batch *evidence.Batch, arrival evidence.Interval) bool {
-	return batch.GetLastSequence() > evidence.ComputeSequenceLimit(arrival.Earliest) &&
-		stream.delivered.LastSequence <= evidence.ComputeSequenceLimit(arrival.Latest) || isAcceptedAfter(batch, arrival.Latest)
+func (v *Voter) isAhead(stream *stream, batch *evidence.Batch, arrival evidence.Interval) bool {
+	maxSequence := evidence.ComputeSequenceLimit(arrival.Earliest)
+	if stream.delivered.LastSequence > evidence.ComputeSequenceLimit(arrival.Latest) {
+		maxSequence = v.state.member.SequenceFloor + chain.PostdatedSequenceCount
+	}
+	return batch.GetLastSequence() > maxSequence || isAcceptedAfter(batch, arrival.Latest)
 }
 
 // isAcceptedAfter reports whether a bulletin of batch has an Accepted after latest. Then its sender is faulty, or latest is stale.

@@ -79,6 +79,20 @@ func TestSequenceIsAtMostTheTimeInMicroseconds(t *testing.T) {
 	}
 }
 
+func TestSequencesAboveAPostdatedFloorAreBounded(t *testing.T) {
+	for excess, expected := range []bool{true, false} {
+		node, root := startNode(t)
+		first := node.deliver(node.buildLink(root))
+		floor := evidence.ComputeSequenceLimit(node.GetTime().Add(time.Hour))
+		node.Member.SequenceFloor = floor
+		stream, batch := node.voter.state.streams[roletest.Sender], node.BuildBatch(first, 1)
+		batch.FirstSequence = floor + chain.PostdatedSequenceCount + uint64(excess)
+		stream.delivered.LastSequence = batch.FirstSequence - 1
+		isAdmitted := !node.voter.isAhead(stream, batch, node.Member.Now.Time)
+		roletest.RequireEqual(t, fmt.Sprint("admission with an excess of ", excess), isAdmitted, expected)
+	}
+}
+
 // A frozen voter learns that its time is stale from a sender that was not frozen.
 func TestBatchIsRejectedUntilTheTimeOfItsLastBulletin(t *testing.T) {
 	node, root := startNode(t)
