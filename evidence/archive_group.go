@@ -1,6 +1,8 @@
 package evidence
 
 import (
+	"cmp"
+	"errors"
 	"io"
 )
 
@@ -12,11 +14,18 @@ func (f *RosterFile) IsArchiveOfGroup(input io.Reader) bool {
 	return rosterDigest == f.ListEpochs()[0].Roster.GetDigest() || len(forms) > 0 && forms[0].ClusterID == f.Roster.ClusterID
 }
 
-// IsArchiveOfLaterEpoch reports whether input starts with valid rosters that extend f by an epoch or more. It verifies no link.
-func (f *RosterFile) IsArchiveOfLaterEpoch(input io.Reader) bool {
+// ReadLaterRosters returns the rosters with which an archive file starts, merged into f, or nil unless they are valid and
+// extend f by an epoch or more. It fails if they are unreadable or damaged, and verifies no link.
+func (f *RosterFile) ReadLaterRosters(input io.Reader) (later *RosterFile, _ error) {
 	buffered := newExportInput(input)
 	_, rosterDigest := peekStart(buffered)
-	forms, _, _ := readArchiveRosters(buffered) // Damaged rosters name no epoch.
+	forms, _, err := readArchiveRosters(buffered)
+	if err != nil || forms == nil {
+		return nil, cmp.Or(err, errors.New("the file does not start with rosters"))
+	}
 	merged, err := f.mergeEvidenceRosters(forms, rosterDigest)
-	return err == nil && merged.Roster.Epoch > f.Roster.Epoch && merged.FindRoster(f.Roster.GetDigest()) != nil
+	if err == nil && merged.Roster.Epoch > f.Roster.Epoch && merged.FindRoster(f.Roster.GetDigest()) != nil {
+		later = merged
+	}
+	return later, nil
 }

@@ -154,14 +154,16 @@ func (d *diagnoser) diagnoseStorage() {
 			"Start a member that has them, or restore data_dir and archive_dir from a backup. The node goes on asking. "+
 				"If no copy exists, a restore of the whole group declares them lost.")
 	}
+	const restoreAction = " If a restored group waits for a file, see \"A backup with a gap\" in operations.md."
 	if errors.Is(stats.RetentionError, disk.ErrUnavailable) {
 		d.addError("archive_unavailable", fmt.Sprintf("This node cannot use archive_url: %v.", stats.RetentionError),
-			"Check the store, archive_endpoint and archive_credentials_file. Nothing is removed without a verified copy.")
+			"Check the store, archive_endpoint and archive_credentials_file. Nothing is removed without a verified copy."+restoreAction)
 	} else if stats.RetentionError != nil {
 		d.addError(
 			"archive_unavailable",
 			fmt.Sprintf("This node cannot use archive_dir: %v.", stats.RetentionError),
-			"Mount it, free space on it or repair it. Nothing is removed without a verified copy, and peers restore a lost file.",
+			"Mount it, free space on it or repair it. Nothing is removed without a verified copy, and peers restore a lost file."+
+				restoreAction,
 		)
 	}
 	switch {

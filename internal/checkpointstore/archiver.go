@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"path/filepath"
 	"time"
 
@@ -92,12 +93,19 @@ func (a *Archiver) readFile(path string) ([]byte, error) {
 // Another node's copy can have other signatures, and a timestamp token may cover it.
 func (a *Archiver) selectPath(rosters *evidence.RosterFile, stem string) (string, error) {
 	writeOnce, isWriteOnce := a.FS.(disk.WriteOnceFS)
-	for path, revision := stem+FileExtension, 1; ; revision++ {
+	for path, revision := stem+FileExtension, 1; ; path, revision = fmt.Sprint(stem, ".r", revision, FileExtension), revision+1 {
+		if isWriteOnce {
+			if _, err := a.FS.Stat(path + disk.SupersededSuffix); err == nil {
+				continue
+			} else if !errors.Is(err, fs.ErrNotExist) {
+				return "", err
+			}
+		}
 		existing, err := a.readFile(path)
-		if errors.Is(err, disk.ErrUnavailable) {
+		if errors.Is(err, fs.ErrNotExist) {
+			return path, nil
+		} else if err != nil { // The file may be intact.
 			return "", err
-		} else if err != nil {
-			return path, nil //nolint:nilerr // A missing or unreadable file is replaced.
 		} else if _, err := rosters.VerifyExport(bytes.NewReader(existing), nil); err == nil {
 			return "", nil
 		} else if !isWriteOnce {
@@ -105,7 +113,6 @@ func (a *Archiver) selectPath(rosters *evidence.RosterFile, stem string) (string
 		} else if err := writeOnce.SupersedeFile(path); err != nil {
 			return "", err
 		}
-		path = fmt.Sprint(stem, ".r", revision, FileExtension)
 	}
 }
 

@@ -23,4 +23,6 @@ type WriteOnceFS interface {
 	FS
 	// SupersedeFile durably omits the file at path from List, by writing its tombstone.
 	SupersedeFile(path string) error
+	// ListEmptySuperseded returns the names of the empty files in the directory at path that List omits.
+	ListEmptySuperseded(path string) ([]string, error)
 }

@@ -199,10 +199,12 @@ func (r proofRequest) buildReply(ctx context.Context) ([]byte, error) {
 		unforkedSince = r.backfiller.getUnforkedSince()
 	}
 	return r.AppendReply(encodeBackfillPrefix(r.part), unforkedSince, func(sender int, height uint64) *evidence.Link {
-		if link, err := reader.ReadUncheckedLink(ctx, sender, height); err == nil && !node.conflicts.isForked(r.part, sender) {
+		if node.conflicts.isForked(r.part, sender) {
+			return nil
+		} else if link, err := reader.ReadUncheckedLink(ctx, sender, height); err == nil {
 			return link.Link
 		}
-		return nil
+		return r.part.Store.FindOfferedLink(sender, height)
 	}), nil
 }
 

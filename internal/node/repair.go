@@ -91,7 +91,7 @@ func (n *Node) isOnBranch(ctx context.Context, part *history.Part, links []evide
 		ends = part.GetRetainedHeads()
 	}
 	for {
-		wait.ForCondition(ctx, minBackfillTimeout, func() bool { return n.GetHealth().HasQuorum })
+		wait.ForCondition(ctx, minBackfillTimeout, func() bool { return n.GetHealth().HasQuorum || n.roster.GetQuorumSize() == 1 })
 		if retained, isRefuted := prover.CompareBranches(ctx, epoch, links, ends); len(retained) == len(links) {
 			return true
 		} else if isRefuted || !wait.ForDuration(ctx, minBackfillTimeout) {
@@ -101,23 +101,46 @@ func (n *Node) isOnBranch(ctx context.Context, part *history.Part, links []evide
 }
 
 // adoptArchive returns state after the store of the current epoch, which no engine uses, has adopted what archive_dir has of it.
+// If the files may have the only copy of a link, it succeeds only once each of them is accounted for.
 func (n *Node) adoptArchive(ctx context.Context, state store.State) (store.State, error) {
-	adoption, hasTried := n.newAdoption(n.history.ListParts()[n.roster.Epoch-1]), false
-	for lastMessage := ""; !n.getVoterState().HasAllVotes(); {
-		hasAdvanced, err := n.store.AdoptFiles(ctx, adoption)
-		if err != nil && ctx.Err() == nil && err.Error() != lastMessage {
-			lastMessage = err.Error()
-			n.logger.Warn("the adoption of archive_dir has failed", "error", err, "is_repeated", adoption.WaitsForAccess)
-		}
-		hasTried = hasTried || hasAdvanced || err != nil
-		if !hasAdvanced && (err == nil || !adoption.WaitsForAccess || !wait.ForDuration(ctx, storageRetryInterval)) {
-			break
-		}
-	}
-	if !hasTried {
+	if n.getVoterState().HasAllVotes() {
 		return state, nil
 	}
-	return n.store.Recover()
+	adoption, hasTried := n.newAdoption(n.history.ListParts()[n.roster.Epoch-1]), false
+	adoption.WaitsForAccess = adoption.WaitsForAccess || n.store.HasLaterArchiveFiles()
+	for lastMessage := ""; ; {
+		hasAdvanced, err := n.runAdoptionStep(ctx, adoption, !hasTried || lastMessage != "")
+		if err != nil && ctx.Err() == nil && err.Error() != lastMessage {
+			n.logger.Warn("the adoption of archive_dir has failed", "error", err, "is_repeated", adoption.WaitsForAccess)
+		}
+		if lastMessage = ""; err != nil {
+			lastMessage = err.Error()
+		}
+		hasTried = hasTried || hasAdvanced || err != nil
+		switch {
+		case hasAdvanced:
+		case !hasTried:
+			return state, nil
+		case err == nil || !adoption.WaitsForAccess:
+			return n.store.Recover()
+		case n.store.GetStats().WriteError != nil || !wait.ForDuration(ctx, storageRetryInterval):
+			return state, err // The next attempt to start an engine continues.
+		}
+	}
+}
+
+// runAdoptionStep is AdoptFiles. If needsEpochCheck, it first looks for a later epoch, and then waits for the end of the node.
+func (n *Node) runAdoptionStep(ctx context.Context, adoption store.Adoption, needsEpochCheck bool) (hasAdvanced bool, _ error) {
+	if needsEpochCheck && adoption.WaitsForAccess {
+		if hasAdopted, err := n.adoptArchivedEpochs(); err != nil {
+			n.store.ReportArchiveResult(store.TaskAdoption, err)
+			return false, err
+		} else if hasAdopted {
+			<-ctx.Done()
+			return false, ctx.Err()
+		}
+	}
+	return n.store.AdoptFiles(ctx, adoption)
 }
 
 // holeError ends an engine for a repair.Restart.

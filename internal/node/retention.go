@@ -66,7 +66,9 @@ func (n *Node) runRetention(ctx context.Context) {
 		if err != nil || !hasTime || checkpoints.Directory == "" || part.Store != n.store {
 			return err
 		}
-		return checkpoints.CopyNextHours(now.Earliest)
+		err = checkpoints.CopyNextHours(now.Earliest)
+		n.store.ReportArchiveResult(store.TaskCheckpoints, err)
+		return err
 	})
 }
 

@@ -63,6 +63,9 @@ func TestRetiredEpochKeepsASenderThatTheMissingFileLacks(t *testing.T) {
 				host.settings.RosterFile, host.settings.Roster, host.settings.NodeKey = second.File, second.Roster, second.NodeKeys[member]
 			}
 			c.startRestoredNodes()
+			if renewedNames != nil { // Nothing proves the links of member 1 below the missing file.
+				c.giveUpUnprovenFiles(c.hosts[3])
+			}
 			c.requireNoError(c.checkNoLoss())
 		})
 	}

@@ -130,6 +130,16 @@ func (f *bucketFS) List(path string) (names []string, _ error) {
 	return names, nil
 }
 
+func (f *bucketFS) ListEmptySuperseded(path string) (names []string, _ error) {
+	sizes, err := f.bucket.listObjects(path + "/")
+	for name, size := range sizes {
+		if _, isSuperseded := sizes[name+disk.SupersededSuffix]; isSuperseded && size == 0 {
+			names = append(names, name)
+		}
+	}
+	return names, err
+}
+
 func (f *bucketFS) Stat(path string) (fs.FileInfo, error) {
 	directory := fileInfo{name: filepath.Base(path), mode: fs.ModeDir}
 	if strings.HasPrefix(f.bucket.root+"/", path+"/") { // The credentials may permit nothing outside of the root.

@@ -85,33 +85,12 @@ func (l *Loop) adoptRemainingFiles(ctx context.Context, e *epoch) (hasAdvanced b
 	if !hasAdvanced && err == nil && e != l.epochs[len(l.epochs)-1] && e.NeedsLinks() {
 		hasAdvanced, err = l.adoptLastLinks(ctx, e)
 	}
-	e.isAdopted.Store(!hasAdvanced && err == nil && !l.mayCompleteRun(ctx, e))
+	var unsupplied *[]store.Hole
+	if !hasAdvanced && err == nil {
+		unsupplied = l.findUnsuppliedDamage(ctx, e)
+	}
+	e.unsuppliedDamage.Store(unsupplied)
 	return hasAdvanced, err
-}
-
-// mayCompleteRun reports whether a peer may have the rest of a run of which the store has the first links.
-// Both list those as missing until the store has fetched their certificate.
-func (l *Loop) mayCompleteRun(ctx context.Context, e *epoch) bool {
-	wasRebuilding, brokenRuns := e.Store.IsRebuilding(), e.Store.ListBrokenRuns()
-	if wasRebuilding || e.Store.IsRebuilding() {
-		return true
-	}
-	for index := 0; len(brokenRuns) > 0; index++ {
-		heights := e.newEmptyFetch()
-		for sender, runEnds := range brokenRuns {
-			heights[sender] = runEnds[index]
-		}
-		offers := l.surveyPeers(ctx, e, heights, l.Peers)
-		for sender, runEnds := range brokenRuns {
-			isRetained := !e.IsClosed() || heights[sender] < e.GetRetainedHeads()[sender].Height
-			if isRetained && (offers.isUnknown[sender] || offers.lowestHeights[sender] == heights[sender]+1) {
-				return true
-			} else if index+1 == len(runEnds) {
-				delete(brokenRuns, sender)
-			}
-		}
-	}
-	return false
 }
 
 // adoptLastLinks is Store.AdoptFiles for a closed epoch.

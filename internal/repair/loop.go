@@ -97,8 +97,8 @@ type epoch struct {
 	claimCount int
 	// isExhausted is true while the peers supply none of the last links that the closed part lacks.
 	isExhausted atomic.Bool
-	// isAdopted is true if the last adoptRemainingFiles has found no file that fits, and no run that a peer may complete.
-	isAdopted atomic.Bool
+	// unsuppliedDamage is the last result of findUnsuppliedDamage, or nil while archive_dir may have more links.
+	unsuppliedDamage atomic.Pointer[[]store.Hole]
 }
 
 // job is one kind of hole.
@@ -185,7 +185,7 @@ func (j *job) logError(logger *slog.Logger, failed *epoch, err error) {
 // It reports whether that has not ended.
 func (l *Loop) RequestAdoption() (isPending bool) {
 	l.isAdoptionRequested.Store(true)
-	return slices.ContainsFunc(l.epochs, func(each *epoch) bool { return !each.isAdopted.Load() })
+	return slices.ContainsFunc(l.epochs, (*epoch).mayFindLinks)
 }
 
 // HasTriedClosedEpochs reports whether each closed epoch is complete, or lacks only links that the peers have failed to supply.

@@ -62,9 +62,12 @@ type adopter struct {
 
 // AdoptOlderFiles is AdoptFiles for the links below the base. It precedes each FetchOlderLinks, on the same goroutine.
 func (s *Store) AdoptOlderFiles(ctx context.Context, adoption Adoption) (hasAdvanced bool, err error) {
-	older := s.older.Load()
-	if older == nil || s.omitsOlderLinks {
+	if s.older.Load() == nil || s.omitsOlderLinks {
 		return false, nil
+	}
+	older, err := s.prepareOlderStore()
+	if err != nil {
+		return false, err
 	}
 	adoption.Ends = nil
 	for _, length := range older.parent.base.lengths {
@@ -87,13 +90,23 @@ func (s *Store) AdoptOlderFiles(ctx context.Context, adoption Adoption) (hasAdva
 }
 
 // AdoptFiles adds the links of the next few files of earlier stores, or writes a file for the links that precede the next one.
-// Call it until it neither advances nor fails, while no engine uses the store.
+// Call it until it neither advances nor fails, while no engine uses the store. It fails while Commit would.
 // It trusts nothing in a file that an auditor would not verify, and ignores a file that fails.
 func (s *Store) AdoptFiles(ctx context.Context, adoption Adoption) (hasAdvanced bool, err error) {
-	writer, err := s.getWriter()
-	if err != nil || writer.archive.periodFiles == nil {
-		return false, nil //nolint:nilerr // Stats.WriteError reports it.
+	if s.retention.Directory == "" {
+		return false, nil
 	}
+	writer, err := s.getWriter()
+	if err != nil {
+		return false, err
+	}
+	defer func() {
+		if adoption.WaitsForAccess && ctx.Err() == nil && s.getWriteError() == nil && !errors.Is(err, errNotSupplied) {
+			s.ReportArchiveResult(TaskAdoption, err)
+		} else {
+			s.ReportArchiveResult(TaskAdoption, nil)
+		}
+	}()
 	d := &adopter{Adoption: adoption, store: s, writer: writer, files: writer.archive.periodFiles}
 	if hasAdvanced, err = d.adoptNextFiles(ctx); hasAdvanced || err != nil || !d.WaitsForAccess {
 		return hasAdvanced, err
@@ -104,10 +117,11 @@ func (s *Store) AdoptFiles(ctx context.Context, adoption Adoption) (hasAdvanced 
 	return hasAdvanced, err
 }
 
-// adoptNextFiles does nothing once the store has a link that no period file has.
+// adoptNextFiles does nothing during an import, or once the store has a link that no period file has.
 func (d *adopter) adoptNextFiles(ctx context.Context) (hasAdvanced bool, err error) {
 	s, current := d.store, d.writer.archive.getProgress()
-	if current.copiedCount != current.linkCount || current.base.linkCount > 0 || s.retention.hasRefusedOwnFile.Load() {
+	if current.copiedCount != current.linkCount || current.base.linkCount > 0 || s.retention.hasRefusedOwnFile.Load() ||
+		s.retention.pendingImport.Load() != nil && d.WaitsForAccess {
 		return false, nil
 	}
 	if d.WaitsForAccess && current.linkCount == 0 {
@@ -142,7 +156,7 @@ func (d *adopter) traceBranch(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	tracedFiles, err := d.traceFiles(ctx, files)
+	tracedFiles, err := d.traceProvenFiles(ctx, files)
 	if err != nil {
 		return err
 	}

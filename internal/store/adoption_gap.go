@@ -3,6 +3,7 @@ package store
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 
 	"github.com/hillcrest-clearing/quorate/evidence"
@@ -54,9 +55,9 @@ func (d *adopter) fillGap(ctx context.Context, current *progress, later periodfi
 			break
 		}
 		if err != nil {
-			return err
+			return fmt.Errorf("%w%.0w", err, errNotSupplied)
 		} else if !gap.queueLinks(held, reply) {
-			return errors.New("adopt archive files: a peer's links do not extend this node's chains")
+			return fmt.Errorf("adopt archive files: a peer's links do not extend this node's chains%.0w", errNotSupplied)
 		}
 		merged, _ := held.TakeLinks(gap.isAwaited, linkorder.NoHorizon)
 		for _, link := range merged {

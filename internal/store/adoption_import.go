@@ -13,9 +13,12 @@ import (
 // A file that does not fit can still have the only copy of its links: it follows a lost file, or is newer than the restored
 // data directory. An import commits those links like a peer's, across holes.
 
-// fileImport is one call of importFiles.
+// fileImport is the state of importFiles between its calls.
 type fileImport struct {
 	*adopter
+	// listedFiles is the listing at the start of the import, and heads those of the store after its last step.
+	listedFiles []periodfile.File
+	heads       []evidence.Head
 	// links are not committed yet, and have about size bytes. tips has each sender's head with them.
 	links []evidence.Delivery
 	size  int
@@ -24,43 +27,61 @@ type fileImport struct {
 	queues [][]*tracedFile
 }
 
-// importFiles commits the traced links above the heads, if a file has appeared since its last call.
+// importFiles commits the traced links above the heads, one file in each call: the files may exceed the data directory, so
+// ArchivePeriods removes old links in between. It ends only when a listing has no file that it has not accounted for.
 // After an error the next call starts again, since the links that waited for a certificate are not committed.
 func (d *adopter) importFiles(ctx context.Context) (hasAdvanced bool, err error) {
 	state := &d.store.retention
-	state.fileMutex.Lock() // The Retention would supersede the file that has the link count.
+	state.fileMutex.Lock()
 	defer state.fileMutex.Unlock()
-	files, err := d.listAllFiles()
-	linkCount := d.writer.archive.getLinkCount()
-	if err != nil || !slices.ContainsFunc(files, func(file periodfile.File) bool {
-		isWrittenSince := state.importedFiles != nil && !file.IsReference() && file.End <= linkCount
-		return !state.importedFiles[file] && !isWrittenSince
-	}) {
-		return false, err
-	}
-	heads := slices.Clone(d.store.GetHeads())
-	r := &fileImport{adopter: d, tips: slices.Clone(heads)}
-	tracedFiles, err := d.traceFiles(ctx, files)
-	for r.queueFiles(tracedFiles); err == nil && r.queues != nil; {
-		err = r.importNextFile(ctx)
-	}
-	if err == nil { // A peer may have the rest of a run in which the files end.
-		err = r.commitLinks(r.links)
-	}
-	if err == nil {
-		state.importedFiles = map[periodfile.File]bool{}
-		for _, file := range files {
-			state.importedFiles[file] = true
+	r := state.pendingImport.Swap(nil)
+	isContinued := r != nil
+	if !isContinued || !slices.Equal(r.heads, d.store.GetHeads()) {
+		if r, err = d.startImport(ctx); r == nil {
+			return false, err
 		}
 	}
-	return err == nil && !slices.Equal(heads, d.store.GetHeads()), err
+	r.adopter = d
+	if err := r.importNextFile(ctx); err != nil {
+		return false, err
+	} else if r.heads = d.store.GetHeads(); r.queues != nil {
+		state.pendingImport.Store(r)
+		return true, nil
+	} else if err := r.commitLinks(r.links); err != nil { // A peer may have the rest of a run in which the files end.
+		return false, err
+	}
+	state.importedFiles = map[periodfile.File]bool{}
+	for _, file := range r.listedFiles {
+		state.importedFiles[file] = true
+	}
+	return isContinued, nil
+}
+
+// startImport returns nil unless a file has appeared since the last complete import.
+func (d *adopter) startImport(ctx context.Context) (*fileImport, error) {
+	files, err := d.listAllFiles()
+	importedFiles, linkCount := d.store.retention.importedFiles, d.writer.archive.getLinkCount()
+	if err != nil || !slices.ContainsFunc(files, func(file periodfile.File) bool {
+		isWrittenSince := importedFiles != nil && !file.IsReference() && file.End <= linkCount
+		return !importedFiles[file] && !isWrittenSince
+	}) {
+		d.store.retention.offer.Store(nil)
+		return nil, err
+	}
+	r := &fileImport{adopter: d, listedFiles: files, tips: d.store.GetHeads()}
+	tracedFiles, err := d.traceProvenFiles(ctx, files)
+	if err != nil {
+		return nil, err
+	}
+	r.queueFiles(tracedFiles)
+	return r, nil
 }
 
 // selectUpperFiles returns those of files that may have a link above the heads. Another store may have ordered its links otherwise.
 // Ranges omit openings, which an interrupted import may have left out of the last file below the link count.
 func (d *adopter) selectUpperFiles(files []periodfile.File) (selected []*tracedFile, _ error) {
 	var minEnd uint64
-	heads, linkCount := d.store.GetHeads(), d.writer.archive.getLinkCount()
+	linkCount := d.writer.archive.getLinkCount()
 	for _, file := range files {
 		if file.End <= linkCount {
 			minEnd = max(minEnd, file.End)
@@ -69,12 +90,9 @@ func (d *adopter) selectUpperFiles(files []periodfile.File) (selected []*tracedF
 	for _, file := range files {
 		isUpper := file.End >= minEnd
 		if !isUpper {
-			ranges, err := d.files.ReadRanges(file)
-			if d.store.ClassifyRead(err) == ReadUnknown {
+			var err error
+			if isUpper, err = d.writer.archive.hasUpperBulletins(file); d.store.ClassifyRead(err) == ReadUnknown {
 				return nil, fmt.Errorf("import %s: %w", d.files.DescribeFile(file), err)
-			}
-			for sender, sequences := range ranges {
-				isUpper = isUpper || sequences.Last > heads[sender].LastSequence
 			}
 		}
 		if isUpper {
@@ -174,6 +192,8 @@ func (r *fileImport) importNextFile(ctx context.Context) error {
 	if err != nil {
 		return fmt.Errorf("import archive files: %w", err)
 	}
+	state := &r.store.retention
+	state.isCutRequested = state.isCutRequested || r.Now >= next.lastTime.Add(state.LocalDuration)
 	return r.commitLinks(dropUncertified(r.links))
 }
 

@@ -69,7 +69,9 @@ func (e *environment) openArchive(m *manifest) *archive {
 		progress: m.progress, memtables: []*index.Memtable{index.NewMemtable()}, hasUnindexed: m.hasUnindexed,
 		isHeadConfirmed: make([]bool, len(m.heads)),
 	}
-	a.periodFiles = e.openPeriodFiles(m.initialHistory)
+	if a.periodFiles = e.openPeriodFiles(m.initialHistory); a.periodFiles != nil {
+		a.periodFiles.MustKeep = a.mustKeepFile
+	}
 	a.localStart.Store(m.removed.linkCount)
 	a.isProvisional.Store(m.serial == 0 && e.parent == nil)
 	a.encoder, a.progress.heads = a.newEncoder(), slices.Clone(m.heads)

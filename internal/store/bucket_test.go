@@ -82,6 +82,7 @@ func TestRetentionInABucket(t *testing.T) {
 		"reads":    (*bucketFixture).checkReadsWaitForAccess,
 		"removal":  (*bucketFixture).checkRemovalWaitsForReadBack,
 		"damage":   (*bucketFixture).checkDamagedObjectIsReplaced,
+		"empty":    (*bucketFixture).checkEmptyObjectBehindATombstoneIsGivenUp,
 		"adoption": (*bucketFixture).checkAdoptionWaitsForAccess,
 		"import":   (*bucketFixture).checkImportWaitsForAccess,
 	} {
@@ -153,6 +154,20 @@ func (f *bucketFixture) checkAdoptionWaitsForAccess() {
 		f.t.Errorf("the store has fetched %d links, expected none", f.fetchedCount)
 	}
 	f.requireNoNewFile()
+}
+
+func (f *bucketFixture) checkEmptyObjectBehindATombstoneIsGivenUp() {
+	bucket, path, sender := f.retention.OpenFS(), s3server.BucketName+"/"+f.paths[0], f.model.deliveries[0].Ready.Sender
+	requireNoError(f.t, bucket.(disk.WriteOnceFS).SupersedeFile(path))
+	if _, err := f.store.FindSuppliedLink(sender, 0, time.Now().Add(time.Hour)); !errors.Is(err, periodfile.ErrMissing) {
+		f.t.Fatalf("the error is %v, expected that the store waits for the file", err)
+	}
+	empty, err := bucket.Create(path)
+	requireNoError(f.t, errors.Join(err, empty.Close()))
+	_, err = f.store.FindSuppliedLink(sender, 0, time.Now().Add(time.Hour))
+	if missing := f.store.ListDamagedLinks(1); err != nil || len(missing) == 0 {
+		f.t.Errorf("the missing links are %+v after the error %v, expected those of the file", missing, err)
+	}
 }
 
 func (f *bucketFixture) checkImportWaitsForAccess() {

@@ -70,7 +70,7 @@ func (r *archiver) supersedeRedundantFiles(ctx context.Context, redundant, intac
 			}
 		}
 	}
-	if len(redundant) == 0 || ctx.Err() != nil {
+	if redundant = slices.DeleteFunc(redundant, r.files.MustKeep); len(redundant) == 0 || ctx.Err() != nil {
 		return false, ctx.Err()
 	}
 	r.store.retention.isListed.Store(false)

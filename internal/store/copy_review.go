@@ -217,7 +217,7 @@ func (r *archiver) supersedeRemainingFiles(files []periodfile.File) error {
 	for _, file := range files {
 		current, err := r.files.ListFilesInSpan(file.Span)
 		if err == nil && slices.Contains(current, file) {
-			err = r.files.SupersedeFile(file)
+			_, err = r.files.SupersedeFile(file)
 		}
 		if err != nil {
 			return err

@@ -37,7 +37,10 @@ func (s *Stream) GetAfter() map[int]uint64 { return maps.Clone(s.scan.after) }
 
 // SetFinished records whether the store has the last link of its epoch, which ends its streams.
 func (s *Store) SetFinished(isFinished bool) {
-	s.isFinished.Store(isFinished)
+	if s.isFinished.Store(isFinished); isFinished {
+		s.ReportArchiveResult(TaskAdoption, nil)
+		s.retention.offer.Store(nil)
+	}
 	s.deliveries.notifyWaiters()
 }
 

@@ -70,7 +70,8 @@ func (r *archiver) replaceDamagedFile(ctx context.Context, file periodfile.File,
 			return err
 		}
 	}
-	return r.files.SupersedeFile(file)
+	_, err = r.files.SupersedeFile(file)
+	return err
 }
 
 // listUncoveredSpans returns the copied ordinals of file that no other intact file of existing, which is in ascending order, has.
@@ -143,13 +144,10 @@ func (r *archiver) supersedeStaleFiles(ctx context.Context, span periodfile.Span
 			unverified = append(unverified, file)
 		} else if copied := r.limitToCopied(file.Span); r.mayHaveOnlyCopy(ctx, file) {
 			r.store.retention.addUnreadable(copied.First, cause)
+		} else if isMoved, err := r.supersedeStaleFile(file, cause); err != nil {
+			return hasChanged, err
 		} else {
-			r.store.retention.isListed.Store(false)
-			if err := r.files.SupersedeFile(file); err != nil {
-				return hasChanged, err
-			}
-			r.store.logger.Warn("moved a stale archive file to superseded/", "cause", cause)
-			hasChanged = true
+			hasChanged = hasChanged || isMoved
 		}
 	}
 	for _, file := range unverified {
@@ -162,6 +160,16 @@ func (r *archiver) supersedeStaleFiles(ctx context.Context, span periodfile.Span
 	}
 	hasMoved, err := r.supersedeRedundantFiles(ctx, redundant, intact)
 	return hasChanged || hasMoved, err
+}
+
+func (r *archiver) supersedeStaleFile(file periodfile.File, cause error) (isMoved bool, err error) {
+	if isMoved, err = r.files.SupersedeFile(file); isMoved {
+		r.store.retention.isListed.Store(false)
+	}
+	if isMoved && err == nil {
+		r.store.logger.Warn("moved a stale archive file to superseded/", "cause", cause)
+	}
+	return isMoved, err
 }
 
 // isCoveredByRevisions reports whether each link of file is in one of others that lies within file, and has at least minRevision.

@@ -27,8 +27,6 @@ func (s *Store) ReportWriteFailure(failure error) {
 // segments can end that. That needs no new space if it covers just the links of the last checkpoint, and
 // overwrites the manifest in place. earlierFailure is that of useCheckpoint, for the first step.
 func (s *Store) archiveWithoutWriter(ctx context.Context, now evidence.Time, fetch FetchFunc, earlierFailure error) (err error) {
-	s.retention.fileMutex.Lock() // A review that began with the failed writer may still write a file.
-	defer s.retention.fileMutex.Unlock()
 	for hasAdvanced := s.retention.LocalDuration > 0; hasAdvanced && err == nil; earlierFailure = nil {
 		hasAdvanced, err = s.useCheckpoint(earlierFailure, func(r *archiver) (bool, error) {
 			r.fetch = fetch

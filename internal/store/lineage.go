@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 
 	"github.com/hillcrest-clearing/quorate/internal/disk"
+	"github.com/hillcrest-clearing/quorate/internal/store/periodfile"
 	"github.com/hillcrest-clearing/quorate/internal/store/superblock"
 	"github.com/hillcrest-clearing/quorate/internal/store/wal"
 )
@@ -50,6 +51,17 @@ func (s *Store) HasLaterArchiveFiles() bool {
 		return a.periodFiles != nil && a.periodFiles.HasLaterFile(linkCount), nil
 	})
 	return hasLaterFile
+}
+
+// ListLaterEpochs returns the epochs in Retention.Directory that descend from that of s. It fails if that is not mounted.
+func (s *Store) ListLaterEpochs() ([]periodfile.LaterEpoch, error) {
+	files, err := readArchive(s, func(a *archive) (*periodfile.Directory, error) { return a.periodFiles, nil })
+	if files == nil {
+		return nil, err
+	} else if err := files.CheckMount(); err != nil {
+		return nil, err
+	}
+	return files.ListLaterEpochs()
 }
 
 // HasQuarantinedFiles reports whether the directory has the files of an earlier store that lost its manifest.

@@ -113,19 +113,19 @@ func (s *Store) ListDamagedLinks(maxCount int) (missing []evidence.Loss) {
 	return missing
 }
 
-// ListBrokenRuns returns, by sender, the height of each link that may lack only the further links of its run, up to a certificate.
-func (s *Store) ListBrokenRuns() map[int][]uint64 {
-	heights := map[int][]uint64{}
+// ListUnsuppliedLinks returns the links of ListDamagedLinks by sender, in ascending order.
+// A hole that ends at the head includes the next height, since that link may have the head's certificate.
+func (s *Store) ListUnsuppliedLinks() map[int][]Hole {
+	holes := map[int][]Hole{}
 	for _, hole := range s.ListDamage() {
-		loss, isKnown := s.describeHole(hole)
-		if isKnown && hole.LastHeight == s.GetHead(hole.Sender).Height {
-			heights[hole.Sender] = append(heights[hole.Sender], hole.LastHeight)
-		}
-		if isKnown && loss.After.Height < hole.FirstHeight-1 {
-			heights[hole.Sender] = append(heights[hole.Sender], hole.FirstHeight-1)
+		if loss, isKnown := s.describeHole(hole); isKnown {
+			if loss.LastHeight == s.GetHead(hole.Sender).Height {
+				loss.LastHeight++
+			}
+			holes[hole.Sender] = append(holes[hole.Sender], Hole{hole.Sender, loss.After.Height + 1, loss.LastHeight})
 		}
 	}
-	return heights
+	return holes
 }
 
 // IsRebuilding reports whether an index is being rebuilt. Until that ends, the store cannot tell which links it lacks.

@@ -71,16 +71,26 @@ type retentionState struct {
 	isListed atomic.Bool
 	// discardedDigests is the set of the ready digests of archived links that a rebuild has found to be of another branch.
 	discardedDigests sync.Map
+	// hasKeptFile is true from when mustKeepFile has kept a file until recheckKeptFiles.
+	hasKeptFile atomic.Bool
+	// isCutRequested is true if an import has stored links that are old enough for their removal. fileMutex guards it.
+	isCutRequested bool
+	// taskFailures is indexed by ArchiveTask.
+	taskFailures [archiveTaskCount]atomic.Pointer[error]
 	// refusedFiles is the set of each periodfile.File that AdoptFiles has refused.
 	refusedFiles      sync.Map
 	hasRefusedOwnFile atomic.Bool
-	// importedFiles is the set of the files at the last importFiles. fileMutex guards it.
+	// importedFiles is the set of the files at the last complete import. fileMutex guards it.
 	importedFiles map[periodfile.File]bool
+	// pendingImport is nil unless importFiles has more steps.
+	pendingImport atomic.Pointer[fileImport]
+	// offer is nil unless an import waits for a proof.
+	offer atomic.Pointer[linkOffer]
 	// tracedFiles is nil, or says whether all links of a file are traced. fileMutex guards it.
 	tracedFiles map[periodfile.File]bool
 	// fs is the file system of Directory.
 	fs disk.ArchiveFS
-	// fileMutex keeps ReviewReleases from replacing a file while ArchivePeriods checks or writes files.
+	// fileMutex serializes ArchivePeriods, the steps of AdoptFiles, and the replacements of files by ReviewReleases.
 	fileMutex sync.Mutex
 
 	mutex sync.Mutex
@@ -95,10 +105,28 @@ func (r *retentionState) hasAllFiles() bool {
 
 // getError returns why a period file is unreadable or unwritten, or nil.
 func (r *retentionState) getError() error {
-	return cmp.Or(r.getReadError(), r.getFailure(), *cmp.Or(r.rewriteFailure.Load(), new(error)))
+	return cmp.Or(loadError(&r.taskFailures[TaskAdoption]), r.getReadError(), r.getFailure(), loadError(&r.rewriteFailure),
+		loadError(&r.taskFailures[TaskCheckpoints]))
 }
 
-func (r *retentionState) getFailure() error { return *cmp.Or(r.failure.Load(), new(error)) }
+func loadError(stored *atomic.Pointer[error]) error { return *cmp.Or(stored.Load(), new(error)) }
+
+// ArchiveTask is a use of Retention.Directory beside ArchivePeriods.
+type ArchiveTask int
+
+// The values of ArchiveTask.
+const (
+	TaskAdoption ArchiveTask = iota
+	TaskCheckpoints
+	archiveTaskCount
+)
+
+// ReportArchiveResult makes err a Stats.RetentionError until the next result of task.
+func (s *Store) ReportArchiveResult(task ArchiveTask, err error) {
+	s.retention.taskFailures[task].Store(&err)
+}
+
+func (r *retentionState) getFailure() error { return loadError(&r.failure) }
 
 // openPeriodFiles returns nil if there is no Retention.Directory. A store that replaces a lost one has another
 // delivery order, and so another subdirectory.
@@ -193,6 +221,8 @@ func (s *Store) archiveOwnPeriods(ctx context.Context, now evidence.Time, fetch 
 	if s.retention.Directory != "" {
 		s.retention.fs.SetSyncContext(ctx)
 	}
+	s.retention.fileMutex.Lock() // An import replaces the writer while it holds this.
+	defer s.retention.fileMutex.Unlock()
 	writer, err := s.getWriter()
 	if err != nil { // Stats.WriteError reports it.
 		return s.archiveWithoutWriter(ctx, now, fetch, nil)
@@ -214,8 +244,7 @@ func (s *Store) archiveWithWriter(ctx context.Context, now evidence.Time, fetch 
 		}
 		return nil
 	}
-	s.retention.fileMutex.Lock()
-	defer s.retention.fileMutex.Unlock()
+	writer.archive.recheckKeptFiles()
 	err := selectError(archiver.scrubFiles(ctx), archiver.restoreFiles(ctx), archiver.limitCutTimes(now))
 	for hasAdvanced := true; hasAdvanced; {
 		isCopied, copyError := archiver.copyNextFile(ctx, now)

@@ -79,8 +79,8 @@ func (p *removalProgress) listExtents(segmentSize, endOffset int64) []extent {
 	return extents
 }
 
-// isCutDue holds in each period in which links were appended, if the Retention removes links. Otherwise it holds each time
-// that the archive has grown by a sixteenth, so that a Retention which is set later can remove the old links alone.
+// isCutDue holds in each period in which links were appended, and during an import, if the Retention removes links.
+// Otherwise it holds each time that the archive has grown by a sixteenth, so that a later Retention can remove the old links alone.
 func (r *archiver) isCutDue(now evidence.Time) bool {
 	const maxSizeRatio = 16
 	s, current := r.store, r.writer.archive.getProgress()
@@ -91,7 +91,7 @@ func (r *archiver) isCutDue(now evidence.Time) bool {
 	if current.linkCount == last.linkCount || len(current.cuts) >= maxCutCount {
 		return false
 	} else if s.retention.LocalDuration > 0 {
-		return now >= s.retention.computePeriodEnd(last.madeAt)
+		return s.retention.isCutRequested || now >= s.retention.computePeriodEnd(last.madeAt)
 	}
 	size := current.archiveSize - last.computeNextStart(s.tuning.segmentSize)
 	return s.tuning.minCutSize > 0 && size >= max(s.tuning.minCutSize, current.countArchiveBytes(s.tuning.segmentSize)/maxSizeRatio)
@@ -120,6 +120,7 @@ func (r *archiver) cutSegment(now evidence.Time) error {
 		return err
 	}
 	a.appendCut(now)
+	s.retention.isCutRequested = false
 	return nil
 }
 

@@ -62,14 +62,18 @@ func restoreBeforeLongFile(t *testing.T) (restored *workload, fs vfs.FS, earlier
 	return restored, fs, earlierFiles
 }
 
-// requireRepairWithoutPeers requires that the files of store come to have exactly the links of w.
+// requireRepairWithoutPeers requires that the files of store come to have exactly the links of w, once its epoch has ended.
 func (w *workload) requireRepairWithoutPeers(t *testing.T, fs vfs.FS, store *Store) {
 	t.Helper()
-	for range 3 {
-		w.archiveEverything(t, store)
-		requireNoError(t, checkReads(t, store, w.model))
+	for _, isFinished := range []bool{false, true} {
+		for range 3 {
+			store.SetFinished(isFinished)
+			w.archiveEverything(t, store)
+			store.SetFinished(false) // checkReads expects streams that do not end.
+			requireNoError(t, checkReads(t, store, w.model))
+		}
+		requireNoError(t, store.GetStats().RetentionError)
 	}
-	requireNoError(t, store.GetStats().RetentionError)
 	requirePeriodFiles(t, fs, w.model)
 }
 

@@ -84,7 +84,8 @@ type environment struct {
 	mayReachQuorum  func() bool
 	parent          *identity
 	// losses is nil before SetLosses, and in an older store.
-	losses atomic.Pointer[declaredLosses]
+	losses     atomic.Pointer[declaredLosses]
+	isFinished atomic.Bool
 }
 
 // Store is an open data directory. It is safe for concurrent use.
@@ -124,7 +125,6 @@ type Store struct {
 
 	scheduler   timeslice.Scheduler
 	deliveries  changeSignal
-	isFinished  atomic.Bool
 	timeFloor   atomic.Int64
 	commitCount atomic.Uint64
 	version     atomic.Pointer[superblock.StoreVersion]

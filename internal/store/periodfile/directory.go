@@ -88,6 +88,9 @@ func (f File) IsDuplicate(other File) bool {
 // Directory is the files of one store. It is safe for concurrent use,
 // with one caller of Create, WriteFile and SupersedeFile at a time.
 type Directory struct {
+	// MustKeep is nil, or reports whether neither WriteFile nor SupersedeFile may move file aside. Set it before any other call.
+	MustKeep func(file File) bool
+
 	fs   disk.FS
 	path string
 	// rosters ends with roster.
@@ -125,6 +128,13 @@ func (d *Directory) listFiles(ordinal uint64) (files []File, err error) {
 				d.path, ErrMissing)
 		}
 	}
+	files, referenceError := d.removeDanglingReferences(parseFileNames(names))
+	slices.SortFunc(files, compareFiles)
+	return files, cmp.Or(err, referenceError)
+}
+
+// parseFileNames omits the names that are not those of a File.
+func parseFileNames(names []string) (files []File) {
 	for _, name := range names {
 		file := File{Name: name}
 		ownName, _, _ := strings.Cut(name, referenceSeparator)
@@ -134,9 +144,7 @@ func (d *Directory) listFiles(ordinal uint64) (files []File, err error) {
 			files = append(files, file)
 		}
 	}
-	files, referenceError := d.removeDanglingReferences(files)
-	slices.SortFunc(files, compareFiles)
-	return files, cmp.Or(err, referenceError)
+	return files
 }
 
 func compareFiles(first, second File) int {

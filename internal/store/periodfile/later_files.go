@@ -1,12 +1,23 @@
 package periodfile
 
 import (
+	"context"
+	"errors"
 	"fmt"
-	"io"
 	"path/filepath"
 	"slices"
 	"strconv"
+
+	"github.com/hillcrest-clearing/quorate/evidence"
 )
+
+// LaterEpoch is the rosters of an archive file whose epoch descends from that of a Directory.
+type LaterEpoch struct {
+	// Rosters has no addresses for the epochs that the Directory lacks.
+	Rosters *evidence.RosterFile
+	// Description names the file in a message.
+	Description string
+}
 
 // HasLaterFile reports whether d has a file with an ordinal of at least linkCount, or its parent a file of an epoch that descends
 // from that of d. An unreadable directory shows no file.
@@ -15,8 +26,8 @@ func (d *Directory) HasLaterFile(linkCount uint64) bool {
 	if slices.ContainsFunc(groupNames, func(name string) bool { return d.hasOrdinalFrom(name, linkCount) }) {
 		return true
 	}
-	names, _ := d.fs.List(filepath.Dir(d.path))
-	return slices.ContainsFunc(names, d.isLaterEpoch)
+	epochs, _ := d.ListLaterEpochs()
+	return len(epochs) > 0
 }
 
 func (d *Directory) hasOrdinalFrom(groupName string, ordinal uint64) bool {
@@ -28,15 +39,41 @@ func (d *Directory) hasOrdinalFrom(groupName string, ordinal uint64) bool {
 	return slices.ContainsFunc(files, func(file File) bool { return file.End > ordinal })
 }
 
-// isLaterEpoch takes a name in the parent of d. All files of a Directory have the same rosters, so it reads only one.
-func (d *Directory) isLaterEpoch(name string) (isLater bool) {
-	var epoch uint64
-	if _, err := fmt.Sscanf(name, NamePrefix+"%d-", &epoch); err != nil || epoch <= d.roster.Epoch {
-		return false
+// ListLaterEpochs returns an element for each sibling of d with such a file. It continues after a failed read, and returns that error too.
+func (d *Directory) ListLaterEpochs() (epochs []LaterEpoch, failure error) {
+	names, err := d.fs.List(filepath.Dir(d.path))
+	failure = ignoreAbsence(err)
+	for _, name := range slices.Sorted(slices.Values(names)) {
+		var epoch uint64
+		if _, err := fmt.Sscanf(name, NamePrefix+"%d-", &epoch); err != nil || epoch <= d.roster.Epoch {
+			continue
+		}
+		found, err := d.openSibling(name).readLaterEpoch()
+		if failure = errors.Join(failure, err); found.Rosters != nil {
+			epochs = append(epochs, found)
+		}
 	}
-	hasMatchingFile(d.fs, filepath.Join(filepath.Dir(d.path), name), func(input io.Reader) bool {
-		isLater = d.rosters.IsArchiveOfLaterEpoch(input)
-		return true
-	}, "[0-9]*", "*.export")
-	return isLater
+	return epochs, failure
+}
+
+// readLaterEpoch reads up to the first file with intact rosters, since all files of a Directory have the same.
+func (d *Directory) readLaterEpoch() (found LaterEpoch, _ error) {
+	for first := uint64(0); ; {
+		files, err := d.ListLaterFiles(first)
+		if err != nil || len(files) == 0 {
+			return LaterEpoch{}, err
+		}
+		for _, file := range files {
+			err := parseFile(context.Background(), d.fs, d.getFilePath(file), func(input *fileInput) (err error) {
+				found.Rosters, err = d.rosters.ReadLaterRosters(input)
+				return err
+			})
+			if found.Description = d.DescribeFile(file); err == nil {
+				return found, nil
+			} else if !errors.Is(err, ErrInvalid) {
+				return LaterEpoch{}, fmt.Errorf("%s: %w", found.Description, err)
+			}
+		}
+		first = d.ComputeGroupEnd(files[0].First)
+	}
 }

@@ -1,6 +1,7 @@
 package periodfile
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -35,6 +36,8 @@ func (d *Directory) ReadSegment(ordinal uint64, checkLink func(evidence.Delivery
 	files, failure := d.FindCandidates(ordinal)
 	if failure != nil {
 		return nil, failure
+	} else if files[0].Name == "" {
+		return nil, d.explainGap(files[0], ordinal)
 	}
 	for index := 0; index < len(files); index++ {
 		file := files[index]
@@ -56,11 +59,23 @@ func (d *Directory) ReadSegment(ordinal uint64, checkLink func(evidence.Delivery
 	return nil, failure
 }
 
+// explainGap returns the error of a read of ordinal, which is in gap.
+func (d *Directory) explainGap(gap File, ordinal uint64) error {
+	abandoned, err := d.findAbandonedFile(ordinal)
+	if abandoned.Name != "" {
+		return fmt.Errorf("%s: %w", d.DescribeFile(abandoned), errAbandoned)
+	}
+	return fmt.Errorf("%s: %w", d.DescribeFile(gap), cmp.Or(err, ErrMissing))
+}
+
 // FindUnreadableEnd returns the End of the only file that has ordinal, if it is too damaged to locate a segment, and otherwise ordinal.
 func (d *Directory) FindUnreadableEnd(ordinal uint64) uint64 {
-	files, err := d.ListFilesInSpan(Span{First: ordinal, End: ordinal + 1})
+	files, err := d.FindCandidates(ordinal)
 	if err != nil || len(files) != 1 {
 		return ordinal
+	} else if files[0].Name == "" {
+		abandoned, _ := d.findAbandonedFile(ordinal) // After an error, its End is 0.
+		return max(ordinal, min(abandoned.End, files[0].End))
 	} else if _, err := d.loadIndex(files[0]); !errors.Is(err, ErrInvalid) {
 		return ordinal
 	}

@@ -133,23 +133,30 @@ func (d *Directory) installFile(path string, file File, existing []File) error {
 	for _, other := range existing {
 		if !file.OverlapsSpan(other.Span) {
 			continue
-		} else if err := d.supersedeFile(other); err != nil {
+		} else if _, err := d.supersedeFile(other); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-// SupersedeFile moves file aside without a replacement.
-func (d *Directory) SupersedeFile(file File) error {
+// SupersedeFile moves file aside without a replacement, unless MustKeep holds for it.
+func (d *Directory) SupersedeFile(file File) (isMoved bool, _ error) {
 	// A killed process may not have synced the name of the file that has its links now.
 	if err := disk.SyncDirectory(d.fs, d.getGroupPath(file.First)); err != nil {
-		return err
+		return false, err
 	}
 	return d.supersedeFile(file)
 }
 
-func (d *Directory) supersedeFile(file File) error {
+func (d *Directory) supersedeFile(file File) (isMoved bool, _ error) {
+	if d.MustKeep != nil && d.MustKeep(file) {
+		return false, nil
+	}
+	return true, d.moveFileAside(file)
+}
+
+func (d *Directory) moveFileAside(file File) error {
 	d.replaceMutex.Lock()
 	defer d.replaceMutex.Unlock()
 	defer d.clearCache()

@@ -1,0 +1,76 @@
+package node
+
+import (
+	"errors"
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/hillcrest-clearing/quorate/evidence"
+	"github.com/hillcrest-clearing/quorate/internal/disk/disktest"
+	"github.com/hillcrest-clearing/quorate/internal/store"
+	"github.com/hillcrest-clearing/quorate/internal/testkit/testroster"
+)
+
+// archiveSecondEpoch gives h the files of sequences 1 to 4 of member 0, of which the last is of epoch 2.
+func (c *cluster) archiveSecondEpoch(h *host, addedNames ...string) {
+	c.t.Helper()
+	links, _ := c.buildLongChain(4)
+	c.archiveLinks(h, links)
+	first, now := testroster.Epoch{Group: c.Group, File: c.NewRosterFile()}, evidence.Time(time.Now().Add(-time.Minute).UnixNano())
+	heads := first.GetStartHeads()
+	heads[0] = links[3].GetHead()
+	second := first.Adopt(first.NewSuccessor(nil, addedNames), heads, now)
+	heads, now = second.GetStartHeads(), now.Add(time.Second)
+	links = second.Deliver(heads, now, second.SignOpening(0, 1, heads[0]))
+	links = append(links, second.Deliver(heads, now, second.SignBatch(0, heads[0], now, evidence.Content{}))...)
+	lost, err := store.Open(store.Options{
+		Directory: c.t.TempDir(), FS: disktest.Adapt(h.disk), Roster: second.Roster, Rosters: second.File, Self: h.settings.Self,
+		StartSequences: second.File.ComputeStartSequences(),
+		Retention:      store.Retention{Directory: testArchiveDirectory, Period: h.settings.ArchivePeriod},
+	})
+	c.requireNoError(err)
+	c.requireNoError(lost.Commit([]store.Write{{Deliveries: links}}))
+	c.requireNoError(errors.Join(lost.ArchivePeriods(c.t.Context(), evidence.Time(time.Now().UnixNano()), nil), lost.Close()))
+}
+
+func TestRestoredGroupAdoptsTheEpochOfALaterArchiveFile(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 4)
+	c.archiveSecondEpoch(c.hosts[3])
+	c.startRestoredNodes()
+	c.requireLosses(c.hosts, 4)
+}
+
+func TestRestoredNodeNamesALaterFileWhoseMemberHasNoAddress(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 4)
+	archiving := c.hosts[3]
+	c.archiveSecondEpoch(archiving, "added")
+	c.startRestoredNodes()
+	c.waitUntil("a report of the file and the member", func() bool {
+		message := fmt.Sprint(archiving.history.GetStats().RetentionError)
+		return strings.Contains(message, "/epoch-2-") && strings.Contains(message, "member added")
+	})
+	if archiving.driver.state.Load().generation > 0 {
+		t.Error("the node has started an engine, expected that it waits")
+	}
+	names, err := archiving.disk.List(testArchiveDirectory)
+	c.requireNoError(err)
+	for _, name := range names {
+		if strings.HasPrefix(name, "epoch-2-") {
+			c.requireNoError(archiving.disk.Rename(testArchiveDirectory+"/"+name, "/given-up"))
+		}
+	}
+	c.requireLosses(c.hosts, 3)
+}
+
+func TestRestoredGroupOfOneAdoptsItsArchive(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 1)
+	links, _ := c.buildLongChain(10)
+	c.archiveLinks(c.hosts[0], links)
+	c.startRestoredNodes()
+	c.requireLosses(c.hosts, 9)
+}

@@ -1,0 +1,45 @@
+package repair
+
+import (
+	"context"
+	"slices"
+
+	"github.com/hillcrest-clearing/quorate/internal/store"
+)
+
+// A member's list of missing links is final only if no peer offers one of them. The lists of two members can otherwise
+// share links that both have intact, while one has the start of their run and the other its certificate.
+
+// findUnsuppliedDamage returns the result of ListDamage for which each peer has denied all links, or else nil.
+func (l *Loop) findUnsuppliedDamage(ctx context.Context, e *epoch) *[]store.Hole {
+	wasRebuilding, damage := e.Store.IsRebuilding(), e.Store.ListDamage()
+	unsupplied := e.Store.ListUnsuppliedLinks()
+	if wasRebuilding || e.Store.IsRebuilding() {
+		return nil
+	}
+	for index := 0; len(unsupplied) > 0; index++ {
+		heights := e.newEmptyFetch()
+		for sender, holes := range unsupplied {
+			heights[sender] = holes[index].FirstHeight - 1
+		}
+		offers := l.surveyPeers(ctx, e, heights, l.Peers)
+		for sender, holes := range unsupplied {
+			lastHeight := holes[index].LastHeight
+			if e.IsClosed() {
+				lastHeight = min(lastHeight, e.GetRetainedHeads()[sender].Height)
+			}
+			if heights[sender] < lastHeight && (offers.isUnknown[sender] || offers.lowestHeights[sender] <= lastHeight) {
+				return nil
+			} else if index+1 == len(holes) {
+				delete(unsupplied, sender)
+			}
+		}
+	}
+	return &damage
+}
+
+// mayFindLinks reports whether archive_dir or a peer may have a link that the store lacks. Any read can find new damage.
+func (e *epoch) mayFindLinks() bool {
+	unsupplied := e.unsuppliedDamage.Load()
+	return unsupplied == nil || !slices.Equal(*unsupplied, e.Store.ListDamage())
+}
