@@ -59,7 +59,8 @@ func (c *Closer) advanceBallot() {
 	elapsed := now - c.ballot.expiry.Add(-c.Roster.Limits.BlockLifetime)
 	if c.canSign() && elapsed >= interval/8 && !c.ballot.hasRequestedTips {
 		c.ballot.hasRequestedTips = true
-		if c.requestMissingTips(); c.peers[c.Self].status.Reason == ReasonRecovery {
+		c.requestMissingTips()
+		if c.sendStoredRivals(); c.peers[c.Self].status.Reason == ReasonRecovery {
 			c.prepareRecovery()
 		}
 	}
@@ -142,6 +143,9 @@ func (c *Closer) buildProposal() *Proposal {
 	proposal.Terms = &evidence.ClosingTerms{
 		Successor: proposal.Successor.Roster.GetDigest(), Heads: c.proposeHeads(), Pins: c.listPins(),
 	}
+	if !c.abandonUndecidedForks(proposal) {
+		return nil
+	}
 	return proposal
 }
 
@@ -162,9 +166,14 @@ func (c *Closer) acceptsProposal(proposer int, proposal *Proposal) bool {
 		return false
 	case c.isRecovering() && !proposal.hasPreparedRecovery():
 		return c.acceptsRecovery(proposal)
+	case proposal.GetBallot() < c.lockedBallot:
+		return false
+	case proposal.Certificate != nil:
+		return true
 	}
-	return proposal.GetBallot() >= c.lockedBallot && (proposal.Certificate != nil ||
-		c.acceptsSuccessor(&proposal.Report) && c.acceptsPins(proposal.Terms.Pins) && c.acceptsHeads(proposer, proposal.Terms.Heads))
+	abandoned := c.listAbandonedSenders(proposal)
+	return (abandoned != nil || c.acceptsSuccessor(&proposal.Report)) && c.acceptsPins(proposal.Terms.Pins) &&
+		c.acceptsHeads(proposer, proposal.Terms.Heads, abandoned...)
 }
 
 // acceptsSuccessor is the prepare rule for the successor of a proposal without a certificate, at a member that is not recovering.

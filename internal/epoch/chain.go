@@ -144,7 +144,10 @@ func AddReadyLocks(roster *evidence.Roster, chains []Chain, links []*evidence.Li
 		}
 		rival := attachLocks(roster, own.Head, branches[link.Ready.Digest])
 		if !hasChild[link.Ready.Digest] && own.isForkedBy(roster, rival) {
-			own.stored.rivals = append(own.stored.rivals, rival.stripLocks())
+			if own.stored.rivals != nil {
+				rival = rival.stripLocks()
+			}
+			own.stored.rivals = append(own.stored.rivals, rival)
 		}
 	}
 }

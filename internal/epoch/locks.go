@@ -174,10 +174,13 @@ func (s *senderLocks) isHeadSynced(head evidence.Position) bool {
 }
 
 // acceptsHeads reports whether this member holds each of the heads that proposer offers, and each covers the
-// remaining locks of its seal. It requests those that it lacks.
-func (c *Closer) acceptsHeads(proposer int, heads []evidence.Position) bool {
+// remaining locks of its seal, except for the abandoned senders. It requests those that it lacks.
+func (c *Closer) acceptsHeads(proposer int, heads []evidence.Position, abandoned ...int) bool {
 	isAccepted := c.isEngineSynced
 	for sender, head := range heads {
+		if slices.Contains(abandoned, sender) {
+			continue
+		}
 		own := &c.senders[sender]
 		held, isHeld := own.findChain(head)
 		isMissing := !isHeld && head.Height > own.Head.Height

@@ -11,11 +11,14 @@ import (
 // The first release delivered on a certificate that one absent member may hold alone. If a faulty sender has signed two ready
 // entries of one height, a member therefore gives up its lock only once inventories refute that anybody has delivered it.
 // Inventories are signed, so that those which have decided the proposer's choice convince each voter.
+//
+// SkippedPeers refute nothing. If only their inventories are missing, the closing has neither branch, and a sequence floor
+// declares the sequences of both lost.
 
 // storedLocks describes the ready locks of one sender on a member's disk.
 type storedLocks struct {
 	digests []evidence.Digest
-	// rivals are the stripped branches that fork from the member's sealed chain.
+	// rivals are the branches that fork from the member's sealed chain. All but the first are stripped.
 	rivals []Chain
 }
 
@@ -26,6 +29,8 @@ type inventorySet map[int]*Inventory
 type forkState struct {
 	// isForked is true once the member has seen two of them, which proves the sender faulty.
 	isForked bool
+	// rivalLock is zero, or the last lock of a peer that has forked from the merged chain while neither was refuted.
+	rivalLock evidence.Position
 	// inventories has the first of each member, so a refutation is final.
 	inventories inventorySet
 	// proposerInventories are those of the ballot's proposer. They are nil until requested.
@@ -49,10 +54,10 @@ func (c Chain) findUncoveredLock(maxHeight uint64, other Chain, head evidence.Po
 	return lock, false
 }
 
-// listUnheardMembers returns those that may have delivered a link of the forked sender that this member lacks, except SkippedPeers.
+// listUnheardMembers returns those that may have delivered a link of the forked sender that this member lacks.
 func (c *Closer) listUnheardMembers(sender int, inventories inventorySet) (members []int) {
 	for member := range c.peers {
-		if inventory := inventories[member]; member != sender && member != c.Self && !slices.Contains(c.SkippedPeers, member) &&
+		if inventory := inventories[member]; member != sender && member != c.Self &&
 			(inventory == nil || inventory.Height > c.senders[sender].Head.Height) {
 			members = append(members, member)
 		}
@@ -60,7 +65,77 @@ func (c *Closer) listUnheardMembers(sender int, inventories inventorySet) (membe
 	return members
 }
 
-// ListAwaitedMembers returns those whose answers would decide every fork of ready locks that this member knows.
+func (c *Closer) isSkipped(member int) bool { return slices.Contains(c.SkippedPeers, member) }
+
+// mayAbandonFork reports whether sender has forked, and exactly the inventories of some SkippedPeers are missing.
+func (c *Closer) mayAbandonFork(sender int) bool {
+	own := &c.senders[sender]
+	if !own.isForked {
+		return false
+	}
+	unheard := c.listUnheardMembers(sender, own.inventories)
+	return unheard != nil && len(slices.DeleteFunc(unheard, c.isSkipped)) == 0
+}
+
+// isForkUndecided reports whether a branch of sender besides the merged chain may be delivered.
+func (c *Closer) isForkUndecided(sender int) bool {
+	own := &c.senders[sender]
+	if lock := own.rivalLock; lock.Height > own.Head.Height && !own.hasPosition(lock) && !c.isRefuted(sender, lock, own.inventories) {
+		return true
+	}
+	return slices.ContainsFunc(append([]Chain{own.sealed}, own.stored.rivals...), func(rival Chain) bool {
+		lock, isUncovered := rival.findUncoveredLock(rival.getTip().Height, own.Chain, own.getTip())
+		return isUncovered && own.isForkedBy(c.Roster, rival) && !c.isRefuted(sender, lock, own.inventories)
+	})
+}
+
+// sendStoredRivals proves the undecided forks that no status shows, since only a voter that knows of a fork abandons it.
+func (c *Closer) sendStoredRivals() {
+	for sender := range c.senders {
+		rivals := c.senders[sender].stored.rivals
+		if rivals != nil && len(rivals[0].Locks) > 0 && c.mayAbandonFork(sender) && c.isForkUndecided(sender) {
+			c.sendMessage(AllPeers, &LockReply{Locks: rivals[0].Locks})
+		}
+	}
+}
+
+// abandonUndecidedForks lowers the heads of proposal below each fork that only SkippedPeers could decide, and gives it a floor then.
+// It reports whether proposal is valid.
+func (c *Closer) abandonUndecidedForks(proposal *Proposal) (isValid bool) {
+	needsFloor := false
+	for sender := range c.senders {
+		if c.mayAbandonFork(sender) && c.isForkUndecided(sender) {
+			proposal.Terms.Heads[sender], needsFloor = c.senders[sender].Head.Position, true
+		}
+	}
+	if !needsFloor {
+		return true
+	}
+	floor, hasFloor := c.computeFloor()
+	successor, err := c.NewSelfSuccessor(evidence.Recovery{SequenceFloor: floor})
+	if !hasFloor || err != nil {
+		return false
+	}
+	proposal.Terms.Successor = successor.Roster.GetDigest()
+	proposal.Report = Report{Successor: successor, Terms: proposal.Terms}
+	return true
+}
+
+// listAbandonedSenders returns those of which proposal gives up all locks, if its floor permits that.
+func (c *Closer) listAbandonedSenders(proposal *Proposal) (senders []int) {
+	successor := proposal.Successor.Roster
+	if floor, hasFloor := c.computeFloor(); !hasFloor || successor.SequenceFloor != floor || len(successor.Losses) > 0 {
+		return nil
+	}
+	for sender, head := range proposal.Terms.Heads {
+		if head == c.senders[sender].Head.Position && c.mayAbandonFork(sender) {
+			senders = append(senders, sender)
+		}
+	}
+	return senders
+}
+
+// ListAwaitedMembers returns those outside SkippedPeers whose answers would decide every fork of ready locks that this member knows.
 func (c *Closer) ListAwaitedMembers() (members []int) {
 	for sender := range c.senders {
 		if own := &c.senders[sender]; own.isForked {
@@ -68,7 +143,7 @@ func (c *Closer) ListAwaitedMembers() (members []int) {
 		}
 	}
 	slices.Sort(members)
-	return slices.Compact(members)
+	return slices.DeleteFunc(slices.Compact(members), c.isSkipped)
 }
 
 // isRefuted reports whether inventories show that no honest member has delivered lock of the forked sender.
@@ -88,8 +163,12 @@ func (c *Closer) isRefuted(sender int, lock evidence.Position, inventories inven
 func (c *Closer) chooseBranch(sender int, rival Chain) {
 	own := &c.senders[sender]
 	ownLock, _ := own.findUncoveredLock(own.getTip().Height, rival, rival.getTip())
-	if c.isRefuted(sender, ownLock, own.inventories) && !c.isRefuted(sender, rival.getPosition(ownLock.Height), own.inventories) {
+	switch rivalLock := rival.getPosition(ownLock.Height); {
+	case c.isRefuted(sender, rivalLock, own.inventories):
+	case c.isRefuted(sender, ownLock, own.inventories):
 		own.Chain = rival
+	default:
+		own.rivalLock = rivalLock
 	}
 }
 

@@ -57,7 +57,7 @@ func TestUpgradeKeepsTheOnlyReadyEntryThatMayBeDelivered(t *testing.T) {
 
 func TestUndecidedForkAwaitsTheAbsentMemberUnlessItIsSkipped(t *testing.T) {
 	t.Parallel()
-	for _, layout := range []string{"bab-", "-aaBB0-", "axx-", "baaabb-"} {
+	for _, layout := range []string{"bab-", "-aaBB0-", "axx-", "axa-", "bxb-", "baaabb-"} {
 		for seed := range 2 {
 			s, absent := newForkSimulation(t, seed, layout), []int{len(layout) - 1}
 			for s.now < 15*time.Second {
@@ -69,7 +69,23 @@ func TestUndecidedForkAwaitsTheAbsentMemberUnlessItIsSkipped(t *testing.T) {
 			for _, p := range s.processes {
 				p.SkippedPeers = absent
 			}
-			s.runUntilDecided(s.now + 15*time.Second)
+			if decision := s.runUntilDecided(s.now + 15*time.Second); !decision.Roster.IsRecovery() || s.decidedTerms.Heads[0].Height > 0 {
+				t.Errorf("%s: the closing has the head %v and the floor %d, expected neither branch and a floor",
+					layout, s.decidedTerms.Heads[0], decision.Roster.SequenceFloor)
+			}
+		}
+	}
+}
+
+func TestSkippingAMemberKeepsTheOnlyReadyEntryThatItMayHaveDelivered(t *testing.T) {
+	t.Parallel()
+	for _, layout := range []string{"Baa-", "BBaaAA-", "-xaa00-"} {
+		for seed := range *seedCount / 4 {
+			s := newForkSimulation(t, seed, layout)
+			for _, p := range s.processes {
+				p.SkippedPeers = []int{len(layout) - 1}
+			}
+			s.requireBranch(layout, 'A')
 		}
 	}
 }

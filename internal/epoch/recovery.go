@@ -65,7 +65,7 @@ func (c *Closer) isRecovering() bool { return c.mayLackVotes || c.collectLossSta
 // listAwaitedPeers returns the peers outside SkippedPeers. unreported are those whose last status lacks ReasonRecovery.
 func (c *Closer) listAwaitedPeers() (reported, unreported []int) {
 	for index := range c.peers {
-		if status := c.peers[index].status; index == c.Self || slices.Contains(c.SkippedPeers, index) {
+		if status := c.peers[index].status; index == c.Self || c.isSkipped(index) {
 			continue
 		} else if status != nil && status.Reason == ReasonRecovery {
 			reported = append(reported, index)

@@ -64,7 +64,7 @@ func verifyStatements(roster *evidence.Roster, report *Report) error {
 	case !successor.IsSelfSuccessor || report.Certificate != nil:
 	case report.Successor.ChangesProtocol():
 		expectedCount, kind, message = ComputeUpgradeThreshold(roster), "upgrade", BuildUpgradeMessage(roster, successor.Protocol)
-	case roster.IsTwoPhase() || report.getReason() == ReasonRecovery || len(successor.Losses) > 0:
+	case roster.IsTwoPhase() || len(statements) > 0 || len(successor.Losses) > 0:
 		expectedCount = roster.GetFaultBound() + 1
 	}
 	if len(statements) != expectedCount {
