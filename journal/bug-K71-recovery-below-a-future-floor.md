@@ -5,6 +5,6 @@ A member counted as intact if it had started before the floor, which then held f
 A member that has seen the floor above its time now keeps its lost state. The group therefore seals the epoch, and waits until the time allows a higher floor.
 
 **Not fixed.** A floor of the last one plus a constant repeats if that recovery is rolled back. The last one plus the time exceeds 2^53 after five recoveries.
-By reading, not by a test: the first floor after the wait is at most a block lifetime above the last one, so it can be below the lost sequences of a sender that has issued hundreds of thousands.
+The first floor after the wait could be below lost sequences, which is [K303](bug-K303-floor-below-lost-sequences.md).
 
 **Tests.** `TestRestoredGroupRecoversBelowAFloorInTheFuture` in `internal/node` requires the seal, and expects the wait. `TestPostdatedFloorEndsNoLostState` lets the time pass the floor.

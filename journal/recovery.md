@@ -85,7 +85,7 @@ At 4,096 members the certificate has 358 KB. Only the evidence is tested at that
 
 ## Rules and limits in detail
 
-As built at `dea746a49`.
+As built at `dea746a49`. [F402](bug-F402-recovery-delivers-an-outranked-lock.md), [F414](bug-F414-liar-chooses-the-bounds-of-losses.md) and [F449](bug-F449-kept-loss-statements.md) have changed the heads, the losses and the statements since.
 
 ### Recovery
 
