@@ -126,7 +126,7 @@ func (c *Closer) prepareProposal() {
 	if proposer == nil || proposer.proposal == nil || !c.acceptsProposal(proposer.status.Ticket.Member, proposer.proposal) {
 		return
 	}
-	if c.ballot.hasFailed = !c.storeChains(proposer.proposal.Terms.Heads); !c.ballot.hasFailed {
+	if c.ballot.hasFailed = !c.storeChains(proposer.proposal.Terms.Heads) || !c.keepAbandonedLocks(proposer.proposal); !c.ballot.hasFailed {
 		c.ballot.prepared = proposer.proposal
 		c.castVote(PhasePrepare, BuildPrepareBlock(c.Roster, c.ballot.prepared.Terms, c.ballot.expiry))
 	}

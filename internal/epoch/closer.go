@@ -45,6 +45,8 @@ type Config struct {
 	Seed [32]byte
 	// StoreLinks keeps links until the closed epoch is delivered, and reports whether they are on disk. It gets ancestors first.
 	StoreLinks func(links []evidence.Delivery) bool
+	// KeepAbandonedLocks keeps one sender's locks that a recovery gives up, outside the history, and reports whether they are on disk.
+	KeepAbandonedLocks func(locks []evidence.Delivery) bool
 	// GetPin returns the member's element of evidence.ClosingTerms.Pins, without blocking. It may be nil.
 	GetPin func() evidence.Digest
 	// SkippedPeers are the members whose links a recovery or an upgrade gives up.

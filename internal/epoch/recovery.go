@@ -148,6 +148,17 @@ func (c *Closer) acceptsRecovery(proposal *Proposal) bool {
 	return isKnown && successor.SequenceFloor == expected.SequenceFloor && slices.Equal(successor.Losses, expected.Losses)
 }
 
+// keepAbandonedLocks reports whether it has succeeded. A lock may be the only trace of a bulletin of the lost history.
+func (c *Closer) keepAbandonedLocks(proposal *Proposal) bool {
+	for sender, head := range proposal.Terms.Heads {
+		own := &c.senders[sender]
+		if proposal.Successor.Roster.IsRecovery() && head == own.Head.Position && len(own.Locks) > 0 && !c.KeepAbandonedLocks(own.Locks) {
+			return false
+		}
+	}
+	return true
+}
+
 // canAbandonLocks reports whether no member outside SkippedPeers has delivered one of this member's locks,
 // or has decided its prepared closing.
 func (c *Closer) canAbandonLocks() bool {

@@ -109,6 +109,7 @@ func (s *simulation) startProcess(p *process) {
 	if p.Closer != nil {
 		config.GetPin = p.GetPin
 	}
+	config.KeepAbandonedLocks = func([]evidence.Delivery) bool { return true }
 	config.Seed[0] = byte(s.random.Uint32())
 	config.StoreLinks = func(links []evidence.Delivery) bool {
 		for _, link := range links {

@@ -73,7 +73,10 @@ func newCloserDriver(node *Node, part *history.Part) *closerDriver {
 		missing, isProvisional := reconfig.ListMissingLinks(node.history, isBehind)
 		return missing, isPending || isProvisional
 	}
-	config.HasPostdatedLinks = func() bool { return reconfig.HasPostdatedLinks(context.Background(), node.history) }
+	config.HasPostdatedLinks = func() bool { // A group needs the setting to run below its floor, also if no backup shows that.
+		return node.settings.IgnoreArchivedTime || reconfig.HasPostdatedLinks(context.Background(), node.history)
+	}
+	config.KeepAbandonedLocks = d.keepAbandonedLocks
 	config.StoreLinks = func(links []evidence.Delivery) bool {
 		err := part.StorePreparedLinks(links)
 		if err != nil {
@@ -85,6 +88,16 @@ func newCloserDriver(node *Node, part *history.Part) *closerDriver {
 	d.closer = epoch.NewCloser(config, d.stored, epoch.Now{Counter: node.counter.Read()})
 	d.sealIfDue()
 	return d
+}
+
+func (d *closerDriver) keepAbandonedLocks(locks []evidence.Delivery) bool {
+	path, err := reconfig.Unretained{DataDirectory: d.node.settings.DataDirectory}.WriteLocks(d.node.roster, locks)
+	if err != nil {
+		d.node.logger.Error("cannot keep the unconfirmed bulletins that a recovery gives up: the node does not vote for it", "error", err)
+	} else if path != "" {
+		d.node.logger.Warn("a recovery gives up bulletins that no member knows to be confirmed: keep their copy", "path", path)
+	}
+	return err == nil
 }
 
 func (d *closerDriver) sealIfDue() {

@@ -1,13 +1,18 @@
 package node
 
 import (
+	"errors"
 	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/hillcrest-clearing/quorate/evidence"
+	"github.com/hillcrest-clearing/quorate/internal/reconfig"
 	"github.com/hillcrest-clearing/quorate/internal/store"
 )
 
@@ -136,4 +141,17 @@ func TestRestoredGroupDeliversNoLockOfABackup(t *testing.T) {
 	c.hosts[2].stop()
 	c.startRestoredNodes()
 	c.requireLosses(c.hosts, 1, evidence.SequenceRange{First: 1, Last: 1})
+	var keptIDs []string
+	for _, host := range c.hosts {
+		paths, _ := filepath.Glob(filepath.Join(host.settings.DataDirectory, reconfig.UnretainedDirectoryName, "*.jsonl"))
+		for _, path := range paths {
+			var record evidence.Record
+			line, err := os.ReadFile(path)
+			c.requireNoError(errors.Join(err, record.UnmarshalJSON(line)))
+			keptIDs = append(keptIDs, record.ID)
+		}
+	}
+	if !slices.Equal(slices.Compact(keptIDs), []string{"locked"}) {
+		t.Errorf("the members keep the unconfirmed bulletins %q, expected the locked one", keptIDs)
+	}
 }
