@@ -83,9 +83,8 @@ func (w *streamWriter) copyRecords(ctx context.Context, stream *history.Stream) 
 		stream.Seek(end)
 	} else {
 		var isAtEnd bool
-		isFinal := stream.IsOrderFinal()
 		// Only a read that reaches the end is cached, so that replays do not evict the lines of live streams.
-		if isAtEnd, err = w.readLines(lines, stream); isAtEnd && isFinal && stream.GetCursor() != key.start && !stream.MayReachGap() {
+		if isAtEnd, err = w.readLines(lines, stream); isAtEnd && stream.GetCursor() != key.start && !stream.MayReachGap() {
 			w.cache.insertLines(key, *lines, stream.GetCursor())
 		}
 	}

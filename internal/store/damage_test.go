@@ -56,7 +56,8 @@ func adoptDeliveryOrder(t *testing.T, store *Store, m model) model {
 		rows, err = store.archive.readRows(0, uint64(len(m.deliveries)))
 		return err == nil && !store.GetStats().IsIndexDamaged
 	})
-	reordered := model{locks: m.locks}
+	reordered := model{locks: m.locks, unsortedEnd: store.archive.getUnsortedEnd()}
+	reordered.isOrderGuessed = reordered.unsortedEnd > 0
 	for _, row := range rows {
 		index := slices.IndexFunc(m.deliveries, func(delivery evidence.Delivery) bool {
 			return delivery.Ready.Sender == row.sender && delivery.Ready.Height == row.height

@@ -138,6 +138,7 @@ func TestCursorsOfFormat4SurviveNewLinksAndRebuild(t *testing.T) {
 	for range 2 {
 		store = openTestStore(t, fs)
 		load.commitRandom(t, store, 3)
+		requireNoError(t, store.EndCatchUp())
 		records, err = readStream(store, StreamOptions{})
 		requireNoError(t, errors.Join(err, store.Close()))
 	}

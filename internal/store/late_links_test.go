@@ -87,6 +87,7 @@ func TestHistoryOfAnEarlierReleaseIsReadInOrder(t *testing.T) {
 		writeEarlierManifest(t, memory, store, saltedFormatVersion)
 		requireNoError(t, openTestStore(t, memory).Close())
 		store = openTestStore(t, memory)
+		requireNoError(t, store.EndCatchUp())
 		requireSortedReads(t, store, filter, stored)
 		for index, record := range stored { // A cursor of the stored order gives each remaining record once.
 			rest, err := readStream(store, StreamOptions{Filter: filter, Cursor: record.Cursor.String()})
@@ -105,16 +106,12 @@ func TestStreamWaitsForTheCatchUpAfterAnUpgrade(t *testing.T) {
 	writeEarlierManifest(t, memory, store, saltedFormatVersion)
 	requireNoError(t, openTestStore(t, memory).Close())
 	store = openTestStore(t, memory)
-	hasQuorum := false
-	store.mayReachQuorum = func() bool { return hasQuorum }
-	partial, err := readStream(store, StreamOptions{})
+	partial, err := queryAllPages(store, Filter{}, 1000)
 	requireNoError(t, err)
-
-	hasQuorum = true
 	stream, err := store.NewStream(StreamOptions{})
 	requireNoError(t, err)
-	if records, err := drainStream(stream); len(records) > 0 || !errors.Is(err, errOmission) || stream.IsOrderFinal() {
-		t.Fatalf("the stream has %d records and the error %v, expected none, errOmission and no final order", len(records), err)
+	if records, err := drainStream(stream); len(records) > 0 || !errors.Is(err, errOmission) {
+		t.Fatalf("the stream has %d records and the error %v, expected none and errOmission", len(records), err)
 	}
 	for _, options := range []StreamOptions{{Filter: Filter{Sender: new(0)}}, {FromNow: true}} {
 		_, err = readStream(store, options)
@@ -124,10 +121,9 @@ func TestStreamWaitsForTheCatchUpAfterAnUpgrade(t *testing.T) {
 	complete, err := drainStream(stream)
 	requireNoError(t, cmp.Or(err, compareRecords(complete, sortByInterval(complete)), store.Close()))
 	if len(complete) <= len(partial) || compareRecords(partial, listRecords(complete[:len(partial)])) == nil {
-		t.Fatalf("the %d records without a quorum are a prefix of all %d, expected a missing late link", len(partial), len(complete))
+		t.Fatalf("the %d records before the catch-up are a prefix of all %d, expected a missing late link", len(partial), len(complete))
 	}
 	store = openTestStore(t, memory)
-	store.mayReachQuorum = func() bool { return true }
 	restarted, err := readStream(store, StreamOptions{})
 	requireNoError(t, cmp.Or(err, compareRecords(restarted, listRecords(complete)), store.Close()))
 }
@@ -148,4 +144,26 @@ func TestFetchedLateLinksAreReadInOrderAfterPowerLoss(t *testing.T) {
 	restarted := openTestStore(t, memory.CrashClone(vfs.CrashCloneCfg{}))
 	requireSortedReads(t, restarted, Filter{}, stored)
 	requireNoError(t, cmp.Or(store.Close(), restarted.Close()))
+}
+
+func TestLinksWhoseOrderARebuildHasGuessedAreReadInOrder(t *testing.T) {
+	t.Parallel()
+	memory, links := vfs.NewMem(), generateLateLinks(0)
+	slices.SortFunc(links, func(a, b evidence.Delivery) int { return cmp.Compare(a.Stamp.Latest, b.Stamp.Latest) })
+	store := openTestStore(t, memory)
+	requireNoError(t, cmp.Or(store.Commit([]Write{{Deliveries: links}}), store.Close()))
+	store = openTestStore(t, memory)
+	original, haltFilter := readAllRecords(t, store), Filter{Topics: []string{"halt"}}
+	halts, err := readStream(store, StreamOptions{Filter: haltFilter})
+	requireNoError(t, cmp.Or(err, store.Close()))
+	truncateFiles(t, memory, listTestFiles(t, memory, rowsPrefix, archivePrefix, runPrefix)...)
+	store = openTestStore(t, memory)
+	waitUntil(t, "all links are repaired", func() bool {
+		_ = store.Repair(links) // It fails during the rebuild.
+		_, err := readStream(store, StreamOptions{})
+		return err == nil && !store.GetStats().IsIndexDamaged
+	})
+	requireSortedReads(t, store, haltFilter, halts)
+	requireNoError(t, store.Close())
+	requireSortedReads(t, openTestStore(t, memory), Filter{}, original)
 }

@@ -45,7 +45,7 @@ type progress struct {
 	// unreviewed includes each link whose release time ReviewReleases has yet to compare with the peers'.
 	unreviewed periodfile.Span
 	migration  migration
-	// unsortedEnd is above each link that an earlier release, StartAt or CommitFetchedLinks may have put before a late one.
+	// unsortedEnd is above each link that an earlier release, StartAt, CommitFetchedLinks or a rebuild may have put before a late one.
 	unsortedEnd uint64
 	// omissionNumber is 0, or 1 more than the link count at the first omission.
 	omissionNumber uint64

@@ -50,12 +50,5 @@ func (a *archive) isCatchUpPending() bool {
 
 // mustAwaitCatchUp reports whether a stream of all senders waits before ordinal, since a peer may supply a link that precedes it.
 func (a *archive) mustAwaitCatchUp(ordinal uint64) bool {
-	return a.isCatchUpPending() && ordinal < a.getUnsortedEnd() && a.mayReachQuorum != nil && a.mayReachQuorum()
-}
-
-// IsOrderFinal reports whether a later stream from the same position returns the next records in the same order.
-func (s *Stream) IsOrderFinal() bool {
-	// After an error, the store is closed, and returns no records.
-	isPending, _ := readArchive(s.store, func(a *archive) (bool, error) { return a.isCatchUpPending(), nil })
-	return !isPending || s.store.IsFinished()
+	return a.isCatchUpPending() && ordinal < a.getUnsortedEnd()
 }

@@ -132,6 +132,9 @@ func checkReads(t *testing.T, store *Store, m model) (damage error) {
 			t.Fatalf("%s: error %v, difference %v", description, readErr, difference)
 		}
 	}
+	if store.archive.isCatchUpPending() { // A store of an earlier release has all links of m.
+		requireNoError(t, store.EndCatchUp())
+	}
 	heads := m.computeHeads()
 	if !reflect.DeepEqual(store.GetHeads(), heads) {
 		t.Fatalf("heads are %+v, expected %+v", store.GetHeads(), heads)
@@ -139,11 +142,11 @@ func checkReads(t *testing.T, store *Store, m model) (damage error) {
 	for index, filter := range listTestFilters() {
 		expected := m.listRecords(filter)
 		records, err := queryAllPages(store, filter, 7+index)
-		check(fmt.Sprintf("query with filter %d", index), err, compareRecords(records, expected))
+		check(fmt.Sprintf("query with filter %d", index), err, compareRecords(records, m.adoptMerge(filter, expected, records)))
 		records, err = readStream(store, StreamOptions{Filter: filter})
-		check(fmt.Sprintf("stream with filter %d", index), err, compareRecords(records, expected))
-		check(fmt.Sprintf("prefix of stream with filter %d", index), nil,
-			compareRecords(records, expected[:min(len(records), len(expected))]))
+		merged := m.adoptMerge(filter, expected, records)
+		check(fmt.Sprintf("stream with filter %d", index), err, compareRecords(records, merged))
+		check(fmt.Sprintf("prefix of stream with filter %d", index), nil, compareRecords(records, merged[:min(len(records), len(merged))]))
 		searches := listTestSearches()
 		readErr, difference := compareSearch(store, filter, &searches[(index+len(m.deliveries))%len(searches)], expected)
 		check(fmt.Sprintf("search with filter %d", index), readErr, difference)
@@ -160,6 +163,22 @@ func checkReads(t *testing.T, store *Store, m model) (damage error) {
 	check("catch-up", err, compareDeliveries(deliveries, m.deliveries))
 	check("export", store.ScanDeliveries(t.Context(), ranges, func(evidence.Delivery) error { return nil }), nil)
 	return damage
+}
+
+// adoptMerge returns expected, with the senders interleaved as in actual if m does not determine that. Until a lost link is indexed
+// again, it takes part in the merge of late links for every term, and the workload's stamps do not ascend within a sender.
+func (m model) adoptMerge(filter Filter, expected []evidence.Record, actual []StoredRecord) (merged []evidence.Record) {
+	if filter.Range, filter.Sender = nil, nil; !m.isOrderGuessed || reflect.DeepEqual(filter, Filter{}) {
+		return expected
+	}
+	remaining := slices.Clone(expected)
+	for _, read := range actual {
+		if index := slices.IndexFunc(remaining, func(record evidence.Record) bool { return record.Sender == read.Sender }); index >= 0 {
+			merged = append(merged, remaining[index])
+			remaining = slices.Delete(remaining, index, index+1)
+		}
+	}
+	return append(merged, remaining...)
 }
 
 func checkSenderReads(store *Store, m model, sender int, check func(description string, readErr, difference error)) {

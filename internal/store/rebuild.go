@@ -138,12 +138,26 @@ func (r *rebuild) identifyLink(ctx context.Context, found survivor) (_ row, err 
 	if r.plan, err = r.archive.planOrder(ctx, &r.covered, found.ordinal, r.heights); err != nil {
 		return row{}, err
 	}
+	if err := r.markGuessedLinks(); err != nil {
+		return row{}, err
+	}
 	placeholder := []*index.Run{r.archive.runFiles.NewPlaceholder(r.covered.linkCount)}
 	if err := r.installRuns(runChange{replaced: r.replaced, created: placeholder, hasUnindexed: true, changesEntries: true}); err != nil {
 		return row{}, err
 	}
 	r.replaced, r.reorderedEnd = placeholder, max(r.reorderedEnd, r.plan.endOrdinal)
 	return r.plan.takeLink(found)
+}
+
+// markGuessedLinks durably raises unsortedEnd above the ordinals that the plan guesses, so that scans order their links by stamp.
+func (r *rebuild) markGuessedLinks() error {
+	if len(r.plan.guessed) == 0 {
+		return nil
+	}
+	r.archive.mutex.Lock()
+	r.archive.progress.unsortedEnd = max(r.archive.progress.unsortedEnd, r.plan.guessed[len(r.plan.guessed)-1].End)
+	r.archive.mutex.Unlock()
+	return r.writeCheckpoint(nil)
 }
 
 // indexSurvivor adds the entries of found, which has a row, and returns its new row without the history.

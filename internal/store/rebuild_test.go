@@ -118,7 +118,7 @@ func TestCursorsAfterAGuessedOrderSurviveRebuilds(t *testing.T) {
 	fs := createHistory(t, load, 25)
 	truncateFiles(t, fs, listTestFiles(t, fs, rowsPrefix, archivePrefix, runPrefix)...)
 	store := openTestStore(t, fs)
-	load.model.deliveries = adoptDeliveryOrder(t, store, load.model).deliveries
+	load.model = adoptDeliveryOrder(t, store, load.model)
 	repairUntilIntact(t, store, load.model)
 	live, err := store.NewStream(StreamOptions{FromNow: true})
 	requireNoError(t, err)

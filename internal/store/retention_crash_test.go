@@ -54,6 +54,7 @@ func TestRewriteOfArchiveFilesSurvivesACrashAtEachStep(t *testing.T) {
 	for index, image := range images {
 		t.Logf("image %d of %d", index, len(images))
 		store := openStoreWithLinks(t, image, nil)
+		requireNoError(t, store.EndCatchUp())
 		_, err := readStream(store, StreamOptions{})
 		requireNoError(t, err)
 		requireNoError(t, store.ArchivePeriods(t.Context(), startTime.Add(2*time.Hour), failFetch))

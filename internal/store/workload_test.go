@@ -88,10 +88,12 @@ type model struct {
 	unsearchedCount int
 	// A late link is read before the links below the ordinal unsortedEnd.
 	unsortedEnd uint64
+	// isOrderGuessed is true after a rebuild that has raised unsortedEnd.
+	isOrderGuessed bool
 }
 
 func (m model) applyCommit(writes []Write) model {
-	next := model{deliveries: slices.Clip(m.deliveries), unsortedEnd: m.unsortedEnd}
+	next := model{deliveries: slices.Clip(m.deliveries), unsortedEnd: m.unsortedEnd, isOrderGuessed: m.isOrderGuessed}
 	next.locks.ApplyWrite(&Write{Locks: m.locks})
 	for index := range writes {
 		next.locks.ApplyWrite(&writes[index])
