@@ -12,8 +12,8 @@ import (
 )
 
 // storePrefixes start the names of the subdirectories of data_dir that may hold a store: those of later epochs,
-// quarantined files, and the files that a restore has replaced.
-var storePrefixes = []string{"epoch-", "damaged-", "previous"}
+// skipped links, quarantined files, and the files that a restore has replaced.
+var storePrefixes = []string{"epoch-", "older-", "damaged-", "previous"}
 
 // checkNestedBackup refuses a marked restore whose backup was copied into a subdirectory.
 // The node would ignore that, and a restored group would declare its bulletins lost.
