@@ -21,33 +21,11 @@ const conversionError = 4 * time.Nanosecond
 type ntpSource struct {
 	counter counter.Counter
 	address string
-	dialer  serverDialer
-}
-
-// maxAddressAge is the default time_poll_interval.
-const maxAddressAge = 250 * time.Millisecond
-
-// serverDialer reuses a resolved address for maxAddressAge, so that the queries between the polls cause no DNS lookups.
-type serverDialer struct {
-	address    string
-	resolved   *net.UDPAddr
-	resolvedAt time.Duration
-}
-
-// dialServer returns a new socket, which a late reply to an earlier query does not reach. now is a counter value.
-func (d *serverDialer) dialServer(ctx context.Context, address string, now time.Duration) (net.Conn, error) {
-	if address == d.address && now-d.resolvedAt < maxAddressAge {
-		return net.DialUDP("udp", nil, d.resolved)
-	}
-	connection, err := new(net.Dialer).DialContext(ctx, "udp", address)
-	if err == nil {
-		*d = serverDialer{address: address, resolved: connection.RemoteAddr().(*net.UDPAddr), resolvedAt: now}
-	}
-	return connection, err
+	socket  querySocket
 }
 
 func (s *ntpSource) ReadSample(ctx context.Context) (clock.Sample, error) {
-	sample, err := readNTPSample(ctx, &s.dialer, s.address, s.counter, ntp.QueryWithOptions)
+	sample, err := readNTPSample(ctx, &s.socket, s.address, s.counter, ntp.QueryWithOptions)
 	if err != nil {
 		return clock.Sample{}, fmt.Errorf("ntp://%s: %w", s.address, err)
 	}
@@ -58,19 +36,21 @@ func (s *ntpSource) ReadSample(ctx context.Context) (clock.Sample, error) {
 type queryFunc func(address string, options ntp.QueryOptions) (*ntp.Response, error)
 
 func readNTPSample(
-	ctx context.Context, dialer *serverDialer, address string, localCounter counter.Counter, queryServer queryFunc,
+	ctx context.Context, socket *querySocket, address string, localCounter counter.Counter, queryServer queryFunc,
 ) (clock.Sample, error) {
-	connection, err := dialer.dialServer(ctx, address, localCounter.Read())
-	if err != nil {
+	if err := socket.connectToServer(ctx, address, localCounter.Read()); err != nil {
 		return clock.Sample{}, err
 	}
-	defer connection.Close()
-	defer context.AfterFunc(ctx, func() { _ = connection.Close() })()
+	connection := socket.Conn
+	cancelClose := context.AfterFunc(ctx, func() { _ = connection.Close() })
 	response, err := queryServer(address, ntp.QueryOptions{
-		Dialer:        func(_, _ string) (net.Conn, error) { return connection, nil },
+		Dialer:        func(_, _ string) (net.Conn, error) { return socket, nil },
 		Extensions:    []ntp.Extension{new(replyCheck)},
 		GetSystemTime: func() time.Time { return time.Unix(0, int64(localCounter.Read())) },
 	})
+	if isOpen := cancelClose(); err != nil || !isOpen {
+		socket.closeConnection()
+	}
 	if err != nil && ctx.Err() != nil {
 		return clock.Sample{}, fmt.Errorf("no response: %w", ctx.Err())
 	} else if err != nil {

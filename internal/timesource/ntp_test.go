@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"math"
-	"net"
 	"net/netip"
 	"strings"
 	"sync"
@@ -161,20 +160,6 @@ func TestOpenChecksAddress(t *testing.T) {
 	} {
 		if _, err := Open(Settings{Address: address}, hostCounter); err == nil || !strings.Contains(err.Error(), "time_source") {
 			t.Errorf("Open(%q) has the error %v, expected one that names time_source", address, err)
-		}
-	}
-}
-
-func TestQueriesBetweenPollsNeedNoLookup(t *testing.T) {
-	// A lookup of address fails without any I/O.
-	const address = "missing port"
-	dialer := serverDialer{address: address, resolved: &net.UDPAddr{IP: net.IPv4(127, 0, 0, 1), Port: 123}}
-	for age, expectsLookup := range map[time.Duration]bool{maxAddressAge - 1: false, maxAddressAge: true} {
-		connection, err := dialer.dialServer(t.Context(), address, age)
-		if (err != nil) != expectsLookup {
-			t.Errorf("error is %v at the age %s, expected a lookup: %t", err, age, expectsLookup)
-		} else if err == nil {
-			connection.Close()
 		}
 	}
 }

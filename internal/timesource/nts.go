@@ -23,7 +23,7 @@ type ntsSource struct {
 	counter counter.Counter
 	// address is that of the key exchange. caFile is empty for the host's roots.
 	address, caFile string
-	dialer          serverDialer
+	socket          querySocket
 
 	// session is nil if the next sample needs a key exchange. validity is that of its certificates.
 	session  *nts.Session
@@ -54,7 +54,7 @@ func (s *ntsSource) readAuthenticatedSample(ctx context.Context) (clock.Sample, 
 			return clock.Sample{}, err
 		}
 	}
-	sample, err := readNTPSample(ctx, &s.dialer, s.session.Address(), s.counter, s.querySession)
+	sample, err := readNTPSample(ctx, &s.socket, s.session.Address(), s.counter, s.querySession)
 	if err == nil {
 		err = s.validity.checkTime(sample.Earliest.Add(sample.GetClaimedWidth() / 2).ToTime())
 	}
