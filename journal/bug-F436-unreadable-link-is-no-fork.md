@@ -7,6 +7,7 @@
 **Fix.** The comparison has three results: equal, forked and unverified (`history/chain_verification.go`). No read serves or skips a chain of the last two kinds: it fails, and a stream waits.
 An unverified chain is no conflict, and is compared again until its link is readable or repaired. An equal one is recorded in `verified-heads`, so later starts read no link.
 A retained head that a start from a checkpoint has skipped needs no comparison, since the links up to it come from the peers.
+The skipped links above it count as lost, or that node would ask for them forever.
 
 | Option | Why not |
 | --- | --- |

@@ -26,15 +26,16 @@ Nothing records an earlier release's ordinary catch-up. A start above lost links
 It adds them to the sequences that it skips, which a cursor could already hold for `after=`. The manifest has `unsortedEnd`: the link count at the upgrade, at the start above lost links, or at a fetched link that arrives late.
 A next link that is not fetched or is lost stops the read, since it may be the halt.
 After a start above lost links, a stream of all senders also waits until the node is live, or has the whole closed epoch.
-After an upgrade it waits for the same below `unsortedEnd`, but only while the node reaches a quorum or is still connecting after its start. No lines are cached until then, since a later stream would repeat their order.
+After an upgrade it waits for the same below `unsortedEnd`.
 
-**Without a quorum** the node must serve its disk, and cannot tell these two runs apart:
+**Without a quorum** the node cannot tell these two runs apart:
 
 1. X publishes a halt, and then Y a correction. The earlier release fetches the correction first, and is stopped before it stores the halt.
 2. X publishes nothing, and Y the same bulletin. The earlier release fetches it, and is stopped.
 
-The disks are equal, and no peer answers. Run 2 requires a stream to return Y's bulletin, so it does in run 1 too, with `live: false`.
-The first nodes of an upgrade have no quorum, so the changelog still says to stop each node while it is live.
+At first the node served its disk in both, which put the correction before its halt. But a node without a quorum may delay, so the stream now waits for the first catch-up.
+**That costs** the first nodes of an upgrade from three phases their streams of all senders' older bulletins, until a quorum has followed. Streams of one sender, records, proofs, and searches and exports with `allow_stale` still read the disk.
+`TestStreamWaitsForTheCatchUpAfterAnUpgrade` required that such a stream is served without a quorum, and now requires that it waits.
 
 | Option | Why not |
 | --- | --- |

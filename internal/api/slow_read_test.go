@@ -1,7 +1,9 @@
 package api
 
 import (
+	"math"
 	"net/http"
+	"os"
 	"path/filepath"
 	"strings"
 	"sync/atomic"
@@ -127,4 +129,18 @@ func startSlowDiskFixture(t *testing.T) (*fixture, client.Position, *atomic.Int6
 
 	fileSystem.slowReadCount.Store(memberCount)
 	return f, position, fileSystem.slowReadCount
+}
+
+// The failed read outlasts progressInterval.
+func TestStreamIsNotLiveAfterASlowReadHasFailed(t *testing.T) {
+	t.Parallel()
+	f, _, slowReadCount := startSlowDiskFixture(t)
+	for _, path := range requireValue(filepath.Glob(filepath.Join(f.directory, "archive-*")))(t) {
+		requireNoError(t, os.WriteFile(path, make([]byte, requireValue(os.Stat(path))(t).Size()), 0o600))
+	}
+	slowReadCount.Store(math.MaxInt64)
+	defer slowReadCount.Store(0)
+	stream := f.openStream("sender=node-0")
+	stream.readProgress() // It precedes the first read.
+	expectEqual(t, "live", stream.readProgress().Live, false)
 }

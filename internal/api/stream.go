@@ -91,7 +91,7 @@ func (s *Server) handleStream(response http.ResponseWriter, request *http.Reques
 			isLive := isReadable && position.isConfirmed && !stream.NeedsUnfetched() && s.getSource().GetHealth().Live
 			writer.writeProgress(stream.GetCursor().String(), isLive && isConfirmedLive, passed.listPassedRecords())
 			check := s.joinLivenessCheck()
-			isReadable = forwardRecords(request.Context(), stream, writer, check.done)
+			isReadable = forwardRecords(request.Context(), stream, writer, check.done, isReadable)
 			select {
 			case <-check.done:
 				isConfirmedLive = check.isLive
@@ -162,9 +162,12 @@ func (s *Server) openStream(request *http.Request, query *parameters) (*history.
 }
 
 // forwardRecords copies records until done is closed, or up to a gap. It returns false if
-// the store cannot read the next record. The stream then waits for the repair, and skips nothing.
+// the store cannot read the next record, and wasReadable if no read has ended. The stream waits for a repair, and skips nothing.
 // If the repair invalidates its position, it ends, and the subscriber gets that error when it reconnects.
-func forwardRecords(ctx context.Context, stream *history.Stream, writer *streamWriter, done <-chan struct{}) (isReadable bool) {
+func forwardRecords(
+	ctx context.Context, stream *history.Stream, writer *streamWriter, done <-chan struct{}, wasReadable bool,
+) (isReadable bool) {
+	isReadable = wasReadable
 	defer timeslice.GetTask(ctx).ReleaseSlice()
 	interval, cancel := context.WithCancel(ctx)
 	defer cancel()
@@ -174,16 +177,18 @@ func forwardRecords(ctx context.Context, stream *history.Stream, writer *streamW
 	}()
 	for writer.err == nil && interval.Err() == nil && !stream.HasNewGap() {
 		err := stream.WaitForRecords(interval)
-		if err == nil && !stream.HasNewGap() {
+		if err != nil && errors.Is(err, interval.Err()) {
+			break
+		} else if err == nil && !stream.HasNewGap() {
 			err = writer.copyRecords(ctx, stream)
 		}
+		isReadable = err == nil
 		if errors.Is(err, store.ErrCursorInvalid) || errors.Is(err, store.ErrNotStored) {
 			writer.err = err
-		} else if err != nil && interval.Err() == nil {
+		} else if err != nil {
 			timeslice.GetTask(ctx).ReleaseSlice()
 			<-interval.Done()
-			return false
 		}
 	}
-	return true
+	return isReadable
 }

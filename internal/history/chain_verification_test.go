@@ -1,6 +1,7 @@
 package history
 
 import (
+	"context"
 	"errors"
 	"os"
 	"path/filepath"
@@ -106,6 +107,13 @@ func TestSkippedRetainedHeadIsNoFork(t *testing.T) {
 	t.Parallel()
 	f := newForkFixture(t)
 	requireValue(f.GetLastPart().Store.StartAt(f.halt[2:], now))
-	f.closeEpoch(t, store.Write{}, f.opening[0])
+	part := f.closeEpoch(t, store.Write{}, f.halt[0])
 	f.checkVerdict(t, true)
+	// No peer has the skipped links above the retained head.
+	fetch := func(context.Context, []uint64) ([]evidence.Delivery, error) { return slices.Concat(f.opening, f.halt[:1]), nil }
+	requireValue(part.Store.FetchOlderLinks(t.Context(), fetch))
+	if f.HasUnfetchedBulletins() {
+		t.Error("HasUnfetchedBulletins is true, expected false once the retained links are fetched")
+	}
+	checkEqual(t, "the record", []string{requireValue(f.GetRecord(0, 1)).ID}, []string{"halt-1"})
 }

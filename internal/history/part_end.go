@@ -50,11 +50,10 @@ func (p *Part) setEnd(adopted *evidence.RosterFile, gaps []evidence.Gap, senders
 	p.revision.Add(1)
 }
 
-// listLinksBeyondClosing returns the links above its base that the store has beyond the heads of closing. No peer repairs those.
+// listLinksBeyondClosing returns the links that the store has, or has skipped, beyond the heads of closing. No peer has those.
 func (p *Part) listLinksBeyondClosing(closing *evidence.Closing) (beyond []evidence.Loss) {
 	for member, head := range p.Store.GetHeads() {
-		after := closing.Heads[member]
-		if after.Height = max(after.Height, p.Store.GetSkippedHeight(member)); after.Height < head.Height {
+		if after := closing.Heads[member]; after.Height < head.Height {
 			beyond = append(beyond, evidence.Loss{
 				Sender: p.File.Roster.Members[member].Name, After: after, LastHeight: head.Height, LastSequence: head.LastSequence,
 			})
