@@ -106,6 +106,11 @@ func (n *Node) adoptArchive(ctx context.Context, state store.State) (store.State
 	if n.getVoterState().HasAllVotes() {
 		return state, nil
 	}
+	defer func() { // A recovery declares only known damage.
+		for _, part := range n.history.ListParts() {
+			part.Store.RecheckDamage(ctx)
+		}
+	}()
 	adoption, hasTried := n.newAdoption(n.history.ListParts()[n.roster.Epoch-1]), false
 	adoption.WaitsForAccess = adoption.WaitsForAccess || n.store.HasLaterArchiveFiles()
 	for lastMessage := ""; ; {

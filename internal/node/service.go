@@ -87,6 +87,7 @@ func openStores(settings *config.Node, environment Environment) (_ *Service, err
 		Logger:          environment.Logger,
 		OmitsOlderLinks: !settings.FetchesHistory,
 		MayReachQuorum:  s.mayReachQuorum,
+		IsCopy:          isCopy || environment.FS == nil && superblock.IsMarked(settings.DataDirectory),
 		Retention: store.Retention{
 			Directory:      settings.ArchiveDirectory,
 			OpenFS:         settings.OpenArchiveFS,

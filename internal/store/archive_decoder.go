@@ -117,7 +117,7 @@ func (a *archive) readDelivery(row *row, cache *readCache) (evidence.Delivery, e
 		return evidence.Delivery{}, err
 	}
 	delivery, err := restoreDelivery(a.roster, record, func(located reference) (sharedRecord, error) {
-		return a.readShared(located, cache)
+		return a.readSharedOrOpening(record, located, cache)
 	})
 	if err != nil {
 		return evidence.Delivery{}, a.reportLinkDamage(row, err)

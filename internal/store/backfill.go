@@ -68,11 +68,18 @@ func (s *Store) FetchOlderLinks(ctx context.Context, fetch FetchFunc) (isComplet
 	return true, nil
 }
 
-// readOrFetchLinks prefers the own store to fetch, since no peer need have its links.
+// readOrFetchLinks prefers the own store, and a head file above a declared loss, to fetch, since no peer need have their links.
 func (s *Store) readOrFetchLinks(ctx context.Context, heights []uint64, fetch FetchFunc) ([]evidence.Delivery, error) {
 	if s.own.Load() != nil && !s.omitsOlderLinks {
 		if links := dropUncertified(s.readUnsortedLinks(s.self, heights[s.self], maxReadSize)); len(links) > 0 {
 			return links, nil
+		}
+	}
+	for sender, height := range heights {
+		if s.getLosses().holes.hasLink(sender, height) && height+1 == s.GetSkippedHeight(sender) {
+			if saved, _ := s.readSavedHead(sender); len(saved) > 0 {
+				return saved, nil
+			}
 		}
 	}
 	return fetch(ctx, heights)

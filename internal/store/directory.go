@@ -27,6 +27,7 @@ const (
 	runPrefix      = "index-"
 	provenPrefix   = "proven-"
 	headPrefix     = "head-"
+	suspectsPrefix = "suspects-"
 )
 
 const lockFileName = "LOCK"

@@ -73,22 +73,12 @@ func (s *Store) CommitAcrossHoles(links []evidence.Delivery, isOmission bool) er
 	}
 	s.openedState = nil
 	var holes []Hole
-	_, err = s.recoverState(func(a *archive) error {
+	_, err = s.recoverState(func(a *archive) (err error) {
 		if isOmission {
 			a.progress.markOmission()
 		}
-		for _, link := range links {
-			hole := Hole{link.Ready.Sender, a.getHead(link.Ready.Sender).Height + 1, link.Ready.Height - 1}
-			if hole.FirstHeight <= hole.LastHeight {
-				if err := a.appendHole(hole, newLinkRecord(0, link).firstSequence-1); err != nil {
-					return err
-				}
-				holes = append(holes, hole)
-			}
-			a.appendDeliveries([]evidence.Delivery{link})
-		}
-		a.progress.unsortedEnd = a.progress.linkCount
-		return nil
+		holes, err = a.appendAcrossHoles(links, a.flushLostRows)
+		return err
 	})
 	for index := 0; index < len(holes) && err == nil; index++ {
 		s.addDamage(holes[index])
@@ -96,20 +86,44 @@ func (s *Store) CommitAcrossHoles(links []evidence.Delivery, isOmission bool) er
 	return err
 }
 
-// appendHole appends the lost rows of hole, whose bulletins end at lastSequence. Nothing else uses a yet.
-// It writes a long hole to disk in parts, which count only once a manifest names them.
-func (a *archive) appendHole(hole Hole, lastSequence uint64) error {
+// appendAcrossHoles appends links, and a lost row for each link that they skip. Nothing else uses a yet.
+// It calls flush when the lost rows fill the memtable.
+func (a *archive) appendAcrossHoles(links []evidence.Delivery, flush func() error) (holes []Hole, _ error) {
+	for _, link := range links {
+		hole := Hole{link.Ready.Sender, a.getHead(link.Ready.Sender).Height + 1, link.Ready.Height - 1}
+		if hole.FirstHeight <= hole.LastHeight {
+			if err := a.appendHole(hole, newLinkRecord(0, link).firstSequence-1, flush); err != nil {
+				return nil, err
+			}
+			holes = append(holes, hole)
+		}
+		a.appendDeliveries([]evidence.Delivery{link})
+	}
+	a.progress.unsortedEnd = a.progress.linkCount
+	return holes, nil
+}
+
+// appendHole appends the lost rows of hole, whose bulletins end at lastSequence.
+func (a *archive) appendHole(hole Hole, lastSequence uint64, flush func() error) error {
 	a.memtables[0].InsertEntry(index.KindSequence|index.Term(hole.Sender), lastSequence, a.progress.linkCount)
 	for height := hole.FirstHeight; height <= hole.LastHeight; height++ {
 		lost := newLostRow(a.progress.linkCount, hole.Sender, height)
 		a.hasUnindexed = a.indexUnreadLink(a.memtables[0], &lost) || a.hasUnindexed
 		if a.appendRow(&lost); a.getMemtableCount() >= a.tuning.maxMemtableCount {
-			if _, err := a.flushMemtable(); err != nil {
-				return errors.Join(errors.New("index a hole"), err)
-			} else if err := a.rows.flushBuffer(); err != nil {
-				return errors.Join(errors.New("write the rows of a hole"), err)
+			if err := flush(); err != nil {
+				return err
 			}
 		}
+	}
+	return nil
+}
+
+// flushLostRows writes a part of a long hole to disk, which counts only once a manifest names it.
+func (a *archive) flushLostRows() error {
+	if _, err := a.flushMemtable(); err != nil {
+		return errors.Join(errors.New("index a hole"), err)
+	} else if err := a.rows.flushBuffer(); err != nil {
+		return errors.Join(errors.New("write the rows of a hole"), err)
 	}
 	return nil
 }

@@ -91,7 +91,10 @@ func (k *keptRecords) addLink(a *archive, next *row, cache *readCache) error {
 		}
 		body, err := a.seed.DeriveSeed(archiveDomain).ReadFrame(a.records, offset, maxRecordSize)
 		if err != nil {
-			return a.reportLinkDamage(next, err)
+			if _, err := a.readDelivery(next, cache); err != nil { // It can derive the digest of an opening entry.
+				return err
+			}
+			continue
 		}
 		k.extents[offset] = extent{start: offset, end: offset + max(framing.ReadSize, framing.HeaderSize+int64(len(body)))}
 	}

@@ -79,24 +79,33 @@ func (e *environment) skipLostLinks(sender int, length evidence.ChainLength) evi
 	return length
 }
 
-// ListUnfetchedLinks returns each sender's skipped links that the older store lacks, unless all of them are declared lost.
-func (s *Store) ListUnfetchedLinks() []evidence.Loss {
-	missing, _ := readArchive(s, func(a *archive) (missing []evidence.Loss, _ error) { // A closed store has none.
-		if a.older.Load() == nil {
-			return nil, nil // An older store that could not be opened may have every link.
+// ListUnfetchedLinks returns each sender's skipped links that neither the older store nor a head file has, unless all of them
+// are declared lost. It omits a sender whose head file may be intact and is unreadable.
+func (s *Store) ListUnfetchedLinks() (missing []evidence.Loss) {
+	if s.older.Load() == nil {
+		return nil // An older store that could not be opened may have every link.
+	}
+	skipped, _ := readArchive(s, func(a *archive) (base, error) { return a.progress.base, nil }) // A closed store has none.
+	for sender, length := range skipped.lengths {
+		holder := s.findOlderHolder(sender)
+		if holder == nil {
+			return nil
 		}
-		for sender, head := range a.getFetchedProgress().heads {
-			if holder := a.findOlderHolder(sender); holder != nil {
-				head = holder.GetHead(sender)
-			}
-			if skipped := a.progress.base.getLength(sender); a.skipLostLinks(sender, head.GetLength()).Height < skipped.Height {
-				missing = append(missing, evidence.Loss{
-					Epoch: a.roster.Epoch, Sender: a.roster.Members[sender].Name,
-					After: head.Position, LastHeight: skipped.Height, LastSequence: skipped.LastSequence,
-				})
-			}
+		head := holder.GetHead(sender)
+		fetchedHeight := s.skipLostLinks(sender, head.GetLength()).Height
+		if fetchedHeight >= length.Height {
+			continue
 		}
-		return missing, nil
-	})
+		saved, err := s.readSavedHead(sender)
+		if len(saved) > 0 {
+			length = evidence.ChainLength{Height: length.Height - 1, LastSequence: newLinkRecord(0, saved[0]).firstSequence - 1}
+		}
+		if err == nil && fetchedHeight < length.Height {
+			missing = append(missing, evidence.Loss{
+				Epoch: s.roster.Epoch, Sender: s.roster.Members[sender].Name,
+				After: head.Position, LastHeight: length.Height, LastSequence: length.LastSequence,
+			})
+		}
+	}
 	return missing
 }

@@ -121,5 +121,9 @@ func (s *Store) CheckFiles() error {
 	if err != nil {
 		return err
 	}
-	return writer.performWrite("check files", func() error { return cmp.Or(s.checkManifestFiles(), writer.archive.checkFileSizes()) })
+	err = writer.performWrite("check files", func() error { return cmp.Or(s.checkManifestFiles(), writer.archive.checkFileSizes()) })
+	if err == nil {
+		s.saveSuspects()
+	}
+	return err
 }

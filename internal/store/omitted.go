@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io"
 	"io/fs"
+	"slices"
 
 	"github.com/hillcrest-clearing/quorate/evidence"
 	"github.com/hillcrest-clearing/quorate/internal/codec"
@@ -79,17 +80,29 @@ func (s *Store) saveSkippedHeads(heads []evidence.Delivery) error {
 	return s.directory.syncEntries()
 }
 
-// readSkippedHead returns the link that saveSkippedHeads has written for sender, unless its file is absent or damaged.
-func (s *Store) readSkippedHead(sender int) (links []evidence.Delivery) {
-	if s.directory.readFile(headPrefix, uint64(sender), func(file io.ReaderAt, size int64) error {
-		body, err := new(framing.Seed).ReadFrame(file, 0, size)
+// readSkippedHead returns the link at height that saveSkippedHeads has written for sender, or none if its file is absent or damaged.
+// It fails if that is unknown.
+func (s *Store) readSkippedHead(sender int, height uint64) (links []evidence.Delivery, _ error) {
+	err := s.directory.readFile(headPrefix, uint64(sender), func(file io.ReaderAt, size int64) error {
+		data, err := io.ReadAll(io.NewSectionReader(file, 0, size))
+		body, frameError := new(framing.Seed).ParseFrame(data, 0)
 		reader := codec.NewReader(body)
-		links = s.roster.ReadDeliveries(reader, 1)
-		return errors.Join(err, reader.Finish())
-	}) != nil {
-		return nil
+		// A crash can leave the file of an earlier attempt to start.
+		if saved := s.roster.ReadDeliveries(reader, 1); errors.Join(err, frameError, reader.Finish()) == nil {
+			links = slices.DeleteFunc(saved, func(link evidence.Delivery) bool { return link.Ready.Height != height })
+		}
+		return err
+	})
+	return links, err
+}
+
+// readSavedHead returns the last skipped link of sender from its head file, with the links up to a certificate, or none.
+func (s *Store) readSavedHead(sender int) ([]evidence.Delivery, error) {
+	height := s.GetSkippedHeight(sender)
+	if links, err := s.readSkippedHead(sender, height); len(links) == 0 {
+		return nil, err
 	}
-	return links
+	return dropUncertified(s.readUnsortedLinks(sender, height-1, 1)), nil
 }
 
 // readUnsortedLinks returns about maxBytes of sender's links above height, if the first is a skipped one that only the own store or
@@ -111,8 +124,7 @@ func (s *Store) readUnsortedLinks(sender int, height uint64, maxBytes int) (link
 		appendLinks(own, maxBytes)
 	}
 	if len(links) == 0 && height+1 == skippedHeight {
-		// A crash can leave the file of an earlier attempt to start.
-		if links = s.readSkippedHead(sender); len(links) == 0 || links[0].Ready.Height != skippedHeight {
+		if links, _ = s.readSkippedHead(sender, skippedHeight); len(links) == 0 {
 			return nil
 		}
 	}

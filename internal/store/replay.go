@@ -112,14 +112,37 @@ func (r *replay) applyFile(prefix string, domain, generation, endIndex uint64) e
 			linkCount := r.getLinkCount()
 			for index := range writes {
 				r.locks.ApplyWrite(&writes[index])
-				successors := newHeadTracker(r.progress.heads).selectSuccessors(writes[index].Deliveries)
-				r.appendDeliveries(r.getParentBase().dropUnproven(successors))
+				r.appendLoggedLinks(writes[index].Deliveries)
 			}
 			r.hasNewLinks = r.getLinkCount() > linkCount
 			return nil
 		})
 	})
 	return err
+}
+
+// appendLoggedLinks appends those of deliveries that extend the heads. A backup can have the only copy of the links that follow
+// a damaged frame, so it continues above holes, which peers repair or a recovery declares lost.
+func (r *replay) appendLoggedLinks(deliveries []evidence.Delivery) {
+	tracker := newHeadTracker(r.progress.heads)
+	if !r.isCopy || r.lostCount == 0 {
+		r.appendDeliveries(r.getParentBase().dropUnproven(tracker.selectSuccessors(deliveries)))
+		return
+	}
+	var proven []evidence.Delivery
+	provenHeights := map[int]uint64{}
+	for _, link := range slices.Backward(deliveries) { // A write can lack the links whose entries were in the damaged frame.
+		if ready := link.Ready; r.getParentBase().canEndChain(link) || provenHeights[ready.Sender] == ready.Height+1 {
+			proven, provenHeights[ready.Sender] = append(proven, link), ready.Height
+		}
+	}
+	slices.Reverse(proven)
+	tracker.allowsHoles = true
+	r.progress.markOmission()
+	holes, _ := r.appendAcrossHoles(tracker.selectSuccessors(proven), func() error { return nil }) // The log bounds the rows in memory.
+	for _, hole := range holes {
+		r.addDamage(hole)
+	}
 }
 
 // dropSettledLocks removes from locks what the archive's heads have passed, and what later locks have replaced.

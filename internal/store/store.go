@@ -35,6 +35,8 @@ type Options struct {
 	Retention Retention
 	// OmitsOlderLinks limits FetchOlderLinks to the links of Self.
 	OmitsOlderLinks bool
+	// IsCopy is true if Directory is a restored backup. A replay then keeps the deliveries that follow a damaged log frame.
+	IsCopy bool
 	// PrepareWrites, if not nil, precedes the first write of each recovery. Its error is that of an unwritable disk.
 	PrepareWrites func() error
 	// MayReachQuorum, if not nil, reports whether streams wait for EndCatchUp after an upgrade. It must not block or call the store.
@@ -81,6 +83,7 @@ type environment struct {
 	// own is nil unless there are both a sorted older store and an own store.
 	own             atomic.Pointer[Store]
 	omitsOlderLinks bool
+	isCopy          bool
 	mayReachQuorum  func() bool
 	parent          *identity
 	// losses is nil before SetLosses, and in an older store.
@@ -122,6 +125,7 @@ type Store struct {
 
 	// backfill belongs to the parent's FetchOlderLinks.
 	backfill backfill
+	suspects suspectLinks
 
 	scheduler   timeslice.Scheduler
 	deliveries  changeSignal
@@ -145,7 +149,7 @@ func openStore(options Options, tuning tuning) (*Store, error) {
 		logger:             cmp.Or(options.Logger, slog.New(slog.DiscardHandler)),
 		compactionRequests: make(chan struct{}, 1),
 		retention:          retentionState{Retention: options.Retention}, omitsOlderLinks: options.OmitsOlderLinks, parent: options.parent,
-		mayReachQuorum: options.MayReachQuorum,
+		mayReachQuorum: options.MayReachQuorum, isCopy: options.IsCopy,
 	}}
 	s.prepareWrites = options.PrepareWrites
 	s.pendingAppend.Store(new(func() {}))
@@ -357,6 +361,7 @@ func (s *Store) Close() error {
 	s.recoveryFailure.Store(&ErrClosed)
 	if writer := s.writer.Swap(nil); writer != nil {
 		if writer.getFailure() == nil {
+			s.saveSuspects()
 			err = writer.performWrite("sync the sync mark", writer.syncMark.SyncData)
 		}
 		if err = errors.Join(err, writer.stopWriting()); writer.getFailure() == nil {
