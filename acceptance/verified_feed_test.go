@@ -3,6 +3,7 @@ package acceptance
 import (
 	"context"
 	"encoding/binary"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"net/http"
@@ -443,5 +444,22 @@ func TestVerifiedFeedAddsOmittedChecksums(t *testing.T) {
 		feed := openGoFeed(t, options, nodes...)
 		feed.waitForLive(t, true)
 		checkEqual(t, "sequence of the checksum", feed.GetPosition().Checksums["node-0"].Sequence, expected)
+	}
+}
+
+// The group's time differs from the host's clock.
+func TestVerifiedSubscriptionCountsFromTheAttestedTime(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 4)
+	c.nodes[0].publishBulletin(t, object{"body": "halt"}, http.StatusCreated)
+	cursorPath, startTime := filepath.Join(t.TempDir(), "cursor"), getTrueTime()
+	runCommand(t, 0, c.nodes[0].addConnectionFlags("subscribe", "--roster", c.rosterPath, "--from-time", "-10m", "--count", "1",
+		"--cursor-file", cursorPath, "--allow-loss")...)
+	var saved struct {
+		FromTime time.Time `json:"from_time"`
+	}
+	requireNoError(t, json.Unmarshal(readFile(t, cursorPath), &saved))
+	if now := saved.FromTime.Add(10 * time.Minute); now.Before(startTime.Add(-time.Minute)) || now.After(getTrueTime()) {
+		t.Errorf("the relative time counts from %s, expected about %s", now, startTime)
 	}
 }

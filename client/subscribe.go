@@ -37,7 +37,8 @@ type SubscribeOptions struct {
 	// Position is where to resume, as Subscription.GetPosition or a Page gave it under the same filters.
 	Position Position
 	// FromNow skips the records that are already delivered. It applies only if Position is zero.
-	// Subscribe then waits until the node has caught up after its start, since it cannot tell which those are before.
+	// Subscribe then waits until a node has caught up after its start, since that cannot tell which those are before.
+	// It prefers a live node.
 	FromNow bool
 	// Fallbacks are clients of other nodes of the cluster. The subscription takes the next node in turn if one fails or is not live.
 	Fallbacks []*Client
@@ -106,7 +107,7 @@ func (c *Client) Subscribe(ctx context.Context, options SubscribeOptions) (*Subs
 		err = s.startVerifiedFeed()
 	} else {
 		s.reader = bufio.NewReaderSize(nil, streamBufferSize)
-		err = s.nodes.tryEachNode(s.openFirstConnection)
+		err = s.openFirstConnection()
 	}
 	if err != nil {
 		return nil, err
@@ -114,10 +115,10 @@ func (c *Client) Subscribe(ctx context.Context, options SubscribeOptions) (*Subs
 	return s, nil
 }
 
-func (s *Subscription) openFirstConnection(node *Client) error {
+func (s *Subscription) openFirstConnection() error {
 	if s.options.FromNow {
 		// Unlike from=now, explicit sequences remain valid if the node's disk is replaced.
-		status, err := node.waitUntilCaughtUp(s.ctx)
+		status, err := s.waitForCurrentStatus()
 		if err != nil {
 			return err
 		}
@@ -126,27 +127,33 @@ func (s *Subscription) openFirstConnection(node *Client) error {
 			s.options.Position.After[sender.Member] = sender.DeliveredSequence
 		}
 	}
-	return s.openConnection()
+	return s.nodes.tryEachNode(func(*Client) error { return s.openConnection() })
 }
 
-// waitUntilCaughtUp returns the first status with Health.CaughtUp. It fails if the first request does.
-func (c *Client) waitUntilCaughtUp(ctx context.Context) (*Status, error) {
+// waitForCurrentStatus asks the nodes in turn, and returns the status of the first live one, or else of one that has caught up.
+// It fails if no node answers at first, or if all refuse permanently.
+func (s *Subscription) waitForCurrentStatus() (current *Status, err error) {
 	var delays backoff
-	status, err := c.GetStatus(ctx)
-	if err != nil {
-		return nil, err
-	}
-	for err != nil || !status.Health.CaughtUp {
-		if err != nil && (ctx.Err() != nil || !isTransient(err)) {
+	for hasAnswer := false; ; {
+		err = s.nodes.tryEachNode(func(node *Client) error {
+			status, err := node.GetStatus(s.ctx)
+			if hasAnswer = hasAnswer || err == nil; err != nil {
+				return err
+			} else if !status.Health.CaughtUp {
+				return errNotCaughtUp
+			} else if current = status; !status.Health.Live {
+				return errNotLive
+			}
+			return nil
+		})
+		if current != nil {
+			return current, nil
+		} else if !hasAnswer || s.nodes.hasFailed() {
 			return nil, err
+		} else if s.client.config.HandleRetry(err); !delays.waitForRetry(s.ctx) {
+			return nil, s.ctx.Err()
 		}
-		c.config.HandleRetry(cmp.Or(err, errNotCaughtUp))
-		if !delays.waitForRetry(ctx) {
-			return nil, ctx.Err()
-		}
-		status, err = c.GetStatus(ctx)
 	}
-	return status, nil
 }
 
 // ReadEvent blocks until the next record or progress line. If a live stream breaks, it returns one

@@ -2,6 +2,7 @@ package client_test
 
 import (
 	"errors"
+	"fmt"
 	"net"
 	"net/http"
 	"os"
@@ -80,5 +81,19 @@ func TestLossIsReportedIfEachConnectionStartsWithoutIt(t *testing.T) {
 		if _, err := subscription.ReadEvent(); !errors.Is(err, client.ErrSequenceGap) {
 			t.Errorf("error at the last line is %v, expected ErrSequenceGap", err)
 		}
+	}
+}
+
+func TestFromNowStartsAtTheFirstLiveNode(t *testing.T) {
+	const status = `{"health":{"caught_up":%t,"live":%t},"senders":[{"member":"a","delivered_sequence":%d}]}`
+	for _, isCaughtUp := range []bool{false, true} {
+		first := startScriptedNode(t, client.Config{}, respondWith(200, fmt.Sprintf(status, isCaughtUp, false, 2)))
+		second := startScriptedNode(t, client.Config{}, respondWith(200, fmt.Sprintf(status, true, true, 7)), respondWith(200))
+		options := client.SubscribeOptions{FromNow: true, Fallbacks: []*client.Client{second.Client}}
+		subscription := requireValue(first.Subscribe(t.Context(), options))
+		if after := subscription.GetPosition().After.String(); after != "a:7" {
+			t.Errorf("position is after %q beside a node with caught_up %t, expected a:7", after, isCaughtUp)
+		}
+		subscription.Close()
 	}
 }

@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"time"
 
+	"github.com/hillcrest-clearing/quorate/evidence"
 	"github.com/hillcrest-clearing/quorate/internal/wait"
 )
 
@@ -84,6 +85,20 @@ func (s *Subscription) startVerifiedFeed() error {
 	}
 	maps.Copy(position.After, s.verified.listAttestedSequences())
 	return nil
+}
+
+// WaitForAttestedTime returns a time that a quorum of roster, or of a later epoch, attests to precede this call.
+// It trusts neither a node nor the host's clock, so it suits the FromTime of a verified subscription.
+func (c *Client) WaitForAttestedTime(ctx context.Context, roster *evidence.RosterFile, fallbacks ...*Client) (evidence.Time, error) {
+	if roster == nil {
+		return 0, errors.New("roster is nil, expected that of the cluster")
+	}
+	startTime := time.Now()
+	s, err := c.Subscribe(ctx, SubscribeOptions{Roster: roster, Fallbacks: fallbacks, FromNow: true})
+	if err != nil {
+		return 0, err
+	}
+	return s.verified.attested.earliest.Add(-time.Since(startTime)), nil
 }
 
 // readVerifiedEvent is ReadEvent with a roster. Live is evaluated here, since an event may have waited for a slow consumer.

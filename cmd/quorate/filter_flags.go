@@ -30,7 +30,7 @@ func (f *feedFilter) addFlags(command *cobra.Command) {
 
 func (f *feedFilter) sortTopics() {
 	topics := slices.Compact(slices.Sorted(slices.Values(f.OtherTopics)))
-	if topics, f.OtherTopics = slices.DeleteFunc(topics, func(topic string) bool { return topic == "" }), nil; len(topics) > 0 {
+	if f.OtherTopics = nil; len(topics) > 0 {
 		f.Topic, f.OtherTopics = topics[0], append(f.OtherTopics, topics[1:]...)
 	}
 }

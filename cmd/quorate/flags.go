@@ -41,14 +41,18 @@ func (v nonEmptyValue) Set(text string) error {
 	return v.Value.Set(text)
 }
 
-// singleValue is a filter that refuses a second value, which would replace the first and so omit its matches.
-type singleValue struct{ pflag.Value }
+// singleValue refuses a second value of flag, which would silently replace the first.
+type singleValue struct {
+	pflag.Value
+	flag *pflag.Flag
+}
 
 func (v singleValue) Set(text string) error {
-	if previous := v.String(); previous != "" && previous != text {
-		return fmt.Errorf("the flag is already %q, expected one value", previous)
+	previous := v.String()
+	if err := v.Value.Set(text); err != nil || !v.flag.Changed || v.String() == previous {
+		return err
 	}
-	return v.Value.Set(text)
+	return fmt.Errorf("the flag is already %q, expected one value", previous)
 }
 
 // outputPathValue is a flag that names a file or directory to create.
@@ -61,13 +65,15 @@ func (v outputPathValue) Set(text string) error {
 // restrictFlagValues applies the types above to the flags of command and its subcommands.
 func restrictFlagValues(command *cobra.Command) {
 	command.Flags().VisitAll(func(flag *pflag.Flag) {
+		_, isRepeatable := flag.Value.(pflag.SliceValue)
 		if slices.Contains([]string{"int", "int32", "int64", "uint", "uint32", "uint64"}, flag.Value.Type()) {
 			flag.Value = decimalValue{flag.Value}
-		} else if slices.Contains(nonEmptyFlagNames, flag.Name) {
+		} else if slices.Contains(nonEmptyFlagNames, flag.Name) || flag.Name == "topic" && isRepeatable {
 			flag.Value = nonEmptyValue{flag.Value}
 		}
-		if flag.Value.Type() == "string" && slices.Contains([]string{"key", "ref", "topic-prefix"}, flag.Name) {
-			flag.Value = singleValue{flag.Value}
+		// The flags of a node are settings, which a later one overrides as it does the file.
+		if !isRepeatable && flag.Value.Type() != "bool" && command.Name() != "node" {
+			flag.Value = singleValue{flag.Value, flag}
 		}
 		if flag.Name == "dir" || flag.Name == "output" || flag.Name == "cursor-file" {
 			flag.Value = outputPathValue{flag.Value}

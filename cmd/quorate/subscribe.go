@@ -12,7 +12,9 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/hillcrest-clearing/quorate/client"
+	"github.com/hillcrest-clearing/quorate/evidence"
 	"github.com/hillcrest-clearing/quorate/internal/config"
+	"github.com/hillcrest-clearing/quorate/internal/timearg"
 )
 
 // minSaveInterval spaces the saves of --cursor-file between progress lines. A save takes three syncs.
@@ -154,10 +156,16 @@ func (s *subscribeCommand) runSubscribe(node *client.Client, _ []string) error {
 	return errors.Join(err, saveError)
 }
 
-// resolveFromTime asks no node under a roster, since a false time would skip bulletins.
+// resolveFromTime trusts only a quorum under a roster, since a false time would skip bulletins.
 func (s *subscribeCommand) resolveFromTime(first *client.Client) (err error) {
 	if s.options.Roster != nil {
-		s.options.FromTime, _, err = s.timeRange.resolveTimesAt(time.Now())
+		var now evidence.Time
+		if timearg.IsRelative(s.timeRange.from) {
+			if now, err = first.WaitForAttestedTime(s.command.Context(), s.options.Roster, s.fallbacks...); err != nil {
+				return err
+			}
+		}
+		s.options.FromTime, _, err = s.timeRange.resolveTimesAt(now.ToTime())
 		return err
 	}
 	for _, node := range append([]*client.Client{first}, s.fallbacks...) {

@@ -1,7 +1,6 @@
 package main
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -10,6 +9,7 @@ import (
 	"syscall"
 
 	"github.com/spf13/cobra"
+	"golang.org/x/sys/unix"
 
 	"github.com/hillcrest-clearing/quorate/internal/wait"
 )
@@ -33,8 +33,14 @@ func (w *execWriter) Write(lines []byte) (int, error) {
 }
 
 func (w *execWriter) runScript(lines []byte) error {
-	shell := exec.CommandContext(w.ctx, "/bin/sh", "-c", w.script)
-	shell.Stdin, shell.Stdout, shell.Stderr = bytes.NewReader(lines), w.command.OutOrStdout(), os.Stderr
+	input, err := createInput(lines)
+	if err != nil {
+		return err
+	}
+	defer input.Close()
+	// The shell holds the lock, whatever the script does with the descriptors of its subshell. The exit keeps those two apart.
+	shell := exec.CommandContext(w.ctx, "/bin/sh", "-c", `(eval "shift; $1"); exit $?`, "sh", w.script)
+	shell.Stdin, shell.Stdout, shell.Stderr = input, w.command.OutOrStdout(), os.Stderr
 	shell.Cancel, shell.WaitDelay, shell.SysProcAttr = nil, readerTimeout, &syscall.SysProcAttr{Setsid: true}
 	if w.cursorPath != "" {
 		lock, err := w.acquireLock()
@@ -43,17 +49,36 @@ func (w *execWriter) runScript(lines []byte) error {
 		}
 		shell.ExtraFiles = []*os.File{lock}
 		defer func() {
-			if state := shell.ProcessState; state == nil || state.Exited() {
+			if state := shell.ProcessState; state == nil || !wasKilled(state) {
 				_ = os.Remove(lock.Name()) // A daemon that the script has started keeps its descriptor.
 			}
 			lock.Close()
 		}()
 	}
-	err := shell.Run()
-	if state := shell.ProcessState; state != nil && !state.Exited() {
+	err = shell.Run()
+	if state := shell.ProcessState; state != nil && wasKilled(state) {
 		_ = syscall.Kill(-state.Pid(), syscall.SIGKILL) // It fails if the killed shell has left no process.
 	}
 	return err
+}
+
+// wasKilled reports whether a signal has ended the shell or its subshell.
+func wasKilled(state *os.ProcessState) bool {
+	const signalExitCodeOffset = 128
+	return !state.Exited() || state.ExitCode() > signalExitCodeOffset
+}
+
+// createInput returns a file in memory with lines. Unlike a pipe, it stays whole if subscribe is killed.
+func createInput(lines []byte) (*os.File, error) {
+	descriptor, err := unix.MemfdCreate("bulletins", unix.MFD_CLOEXEC)
+	if err != nil {
+		return nil, fmt.Errorf("create the input: %w", err)
+	}
+	input := os.NewFile(uintptr(descriptor), "bulletins")
+	if _, err := input.WriteAt(lines, 0); err != nil {
+		return nil, errors.Join(err, input.Close())
+	}
+	return input, nil
 }
 
 // acquireLock returns a locked file, which the script inherits. A script that outlives a killed subscribe thus delays
