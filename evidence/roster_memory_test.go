@@ -65,14 +65,16 @@ func TestMalformedProofTakesLittleMemory(t *testing.T) {
 	}
 }
 
-// The batch has 8,000 empty bulletins, and no valid signature.
+// The batch has 8,000 empty bulletins, and its certificate has an invalid signature.
 func TestUnsignedSegmentYieldsNoRecords(t *testing.T) {
 	h := newTwoPhaseHistory()
-	batch := h.signBatch(0, make([]evidence.Content, 8000)...)
-	h.deliverEntries(batch)
-	batch.Signature[0]++
+	h.deliverEntries(h.signBatch(0, make([]evidence.Content, 8000)...))
+	h.deliveries[len(h.deliveries)-1].Certificate.Votes[0].Signature[0]++
 	export := h.writeExport(h.getFullManifest())
-	jsonlimittest.RequireCheapRefusal(t, string(export), func(data []byte) error { return verifyExport(h.Roster, data) })
+	jsonlimittest.RequireCheapRefusal(t, string(export), func(data []byte) error {
+		_, err := h.VerifyExport(bytes.NewReader(data), func(*evidence.ExportedBulletin) error { return nil })
+		return err
+	})
 }
 
 // Each key that signs a closing needs a table of 32 KiB.
