@@ -18,7 +18,7 @@ var errMustConfirm = errors.New("the answer needs confirmed completeness")
 // confirmCompleteness sets query.completeness. Unless the request allows a stale answer,
 // it first waits until the store has whatever any honest node had delivered at the call.
 func (s *Server) confirmCompleteness(ctx context.Context, query *parameters) error {
-	return s.setCompleteness(ctx, query, !query.readBool("allow_stale"))
+	return s.setCompleteness(ctx, query, !query.readBool("allow_stale") || query.needsCurrentStore)
 }
 
 // confirmUnknownSender returns denial, the handler's error, if query.unknownSender is no member of an epoch that this node

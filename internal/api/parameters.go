@@ -31,6 +31,8 @@ type parameters struct {
 	err    error
 	// completeness is nil until Server.setCompleteness sets it.
 	completeness *client.Completeness
+	// needsCurrentStore makes confirmCompleteness wait for the peers even if the request allows a stale answer.
+	needsCurrentStore bool
 	// unknownSender is the name in the request that is in no roster of history, if that is the handler's error.
 	unknownSender string
 }

@@ -103,9 +103,13 @@ func (s *Server) serveSearch(ctx context.Context, response http.ResponseWriter, 
 	}
 	search.Snapshot, search.After, search.SkipsUnfetched = token.snapshot, token.after, token.skipsUnfetched
 	page, err := s.history.Search(ctx, *search)
-	if errors.Is(err, store.ErrCursorInvalid) && query.completeness == nil {
+	switch isAhead := errors.Is(err, store.ErrCursorInvalid); {
+	case isAhead && query.completeness == nil:
+		query.needsCurrentStore = true
 		return errMustConfirm // The node that issued the token may be ahead of this one.
-	} else if err != nil {
+	case isAhead && query.completeness.CompleteThrough == nil:
+		return newProblem(client.CodeCatchingUp, "the node lacks bulletins that page_token covers: retry later, or ask another node")
+	case err != nil:
 		return toPageProblem(err, query.readText("page_token"))
 	}
 	if query.completeness = (&client.Completeness{MayBePartial: true}); token.completeThrough != 0 {

@@ -112,3 +112,16 @@ func TestSearchInTimeOrderFollowsTheRulesForCompleteAnswers(t *testing.T) {
 	token := decodeResponse[client.Page](f.sendRequest(target, "").requireStatus(200)).NextPageToken
 	skipping.sendRequest(target+"&page_token="+token, "").expectProblem(client.CodeCursorInvalid, "start again")
 }
+
+func TestPageTokenOfANodeThatIsAheadIsNotInvalid(t *testing.T) {
+	const target = "GET /v1/bulletins?order=time&limit=1&allow_stale=true"
+	ahead, behind := startFixture(t), startFixture(t)
+	ahead.deliverTexts(0, "", "first", "second")
+	token := "&page_token=" + decodeResponse[client.Page](ahead.sendRequest(target, "").requireStatus(200)).NextPageToken
+	behind.updateState(func() { behind.status.Live = false })
+	behind.sendRequest(target+token, "").expectProblem(client.CodeCatchingUp, "page_token")
+	behind.updateState(func() {
+		behind.status.Live, behind.catchUp = true, func() { behind.deliverTexts(0, "", "first", "second") }
+	})
+	expectEqual(t, "record count", len(decodeResponse[client.Page](behind.sendRequest(target+token, "").requireStatus(200)).Records), 1)
+}

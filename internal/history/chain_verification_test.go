@@ -110,7 +110,9 @@ func TestSkippedRetainedHeadIsNoFork(t *testing.T) {
 	part := f.closeEpoch(t, store.Write{}, f.halt[0])
 	f.checkVerdict(t, true)
 	// No peer has the skipped links above the retained head.
-	fetch := func(context.Context, []uint64) ([]evidence.Delivery, error) { return slices.Concat(f.opening, f.halt[:1]), nil }
+	fetch := func(context.Context, []uint64) ([]evidence.Delivery, error) {
+		return slices.Concat(f.opening, f.halt[:1]), nil
+	}
 	requireValue(part.Store.FetchOlderLinks(t.Context(), fetch))
 	if f.HasUnfetchedBulletins() {
 		t.Error("HasUnfetchedBulletins is true, expected false once the retained links are fetched")
