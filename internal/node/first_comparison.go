@@ -23,8 +23,6 @@ type firstComparison struct {
 	isPending atomic.Bool
 	// hasEnded is read by the next node, once this one has stopped.
 	hasEnded bool
-	// connectionDeadline is the counter value until which a node without a quorum counts as starting.
-	connectionDeadline time.Duration
 }
 
 type firstQuery struct {
@@ -38,7 +36,6 @@ type firstQuery struct {
 
 func newFirstComparison(finder *conflictFinder) *firstComparison {
 	created, node := &firstComparison{finder: finder}, finder.node
-	created.connectionDeadline = node.counter.Read() + firstComparisonTimeout
 	if stopped := node.service.GetNode(); node.settings.IsIdle || stopped != nil && stopped.conflicts.first.hasEnded {
 		return created
 	}
@@ -114,14 +111,4 @@ func (c *firstComparison) isDecided() bool {
 			return !each.IsConfirmed && isOpen(query, each.Peers)
 		})
 	})
-}
-
-// mayReachQuorum reports whether the node reaches a quorum, or is still connecting to its peers after its start.
-func (s *Service) mayReachQuorum() bool {
-	node := s.GetNode()
-	if node == nil {
-		return true
-	}
-	first := node.conflicts.first
-	return first.isPending.Load() || node.counter.Read() < first.connectionDeadline || node.driver.state.Load().hasQuorum
 }

@@ -86,7 +86,6 @@ func openStores(settings *config.Node, environment Environment) (_ *Service, err
 		FS:              environment.FS,
 		Logger:          environment.Logger,
 		OmitsOlderLinks: !settings.FetchesHistory,
-		MayReachQuorum:  s.mayReachQuorum,
 		IsCopy:          isCopy || environment.FS == nil && superblock.IsMarked(settings.DataDirectory),
 		Retention: store.Retention{
 			Directory:      settings.ArchiveDirectory,

@@ -39,8 +39,6 @@ type Options struct {
 	IsCopy bool
 	// PrepareWrites, if not nil, precedes the first write of each recovery. Its error is that of an unwritable disk.
 	PrepareWrites func() error
-	// MayReachQuorum, if not nil, reports whether streams wait for EndCatchUp after an upgrade. It must not block or call the store.
-	MayReachQuorum func() bool
 
 	// parent is not nil for an older store.
 	parent *identity
@@ -84,7 +82,6 @@ type environment struct {
 	own             atomic.Pointer[Store]
 	omitsOlderLinks bool
 	isCopy          bool
-	mayReachQuorum  func() bool
 	parent          *identity
 	// losses is nil before SetLosses, and in an older store.
 	losses     atomic.Pointer[declaredLosses]
@@ -149,7 +146,6 @@ func openStore(options Options, tuning tuning) (*Store, error) {
 		logger:             cmp.Or(options.Logger, slog.New(slog.DiscardHandler)),
 		compactionRequests: make(chan struct{}, 1),
 		retention:          retentionState{Retention: options.Retention}, omitsOlderLinks: options.OmitsOlderLinks, parent: options.parent,
-		mayReachQuorum: options.MayReachQuorum, isCopy: options.IsCopy,
 	}}
 	s.prepareWrites = options.PrepareWrites
 	s.pendingAppend.Store(new(func() {}))
