@@ -71,7 +71,7 @@ func newCloserDriver(node *Node, part *history.Part) *closerDriver {
 	config.ListMissingLinks = func(isBehind bool) ([]evidence.Loss, bool) {
 		isPending := node.repairs.RequestAdoption()
 		missing, isProvisional := reconfig.ListMissingLinks(node.history, isBehind)
-		return missing, isPending || isProvisional
+		return missing, isPending || isProvisional || node.repairs.RequestAdoption() // A read may have found damage meanwhile.
 	}
 	config.HasPostdatedLinks = func() bool { // A group needs the setting to run below its floor, also if no backup shows that.
 		return node.settings.IgnoreArchivedTime || reconfig.HasPostdatedLinks(context.Background(), node.history)

@@ -81,7 +81,7 @@ func (r *archiver) copyNextFile(ctx context.Context, now evidence.Time) (bool, e
 		return false, nil
 	}
 	firstRow, err := readOwnArchive(r, func(a *archive) (*row, error) { return a.readRow(first) })
-	if err != nil || firstRow.isLost() && !r.store.isDeclaredLost(firstRow) {
+	if err != nil || firstRow.isLost() && !r.store.isDeclaredLost(firstRow) && !r.mayPassHoles() {
 		return false, err
 	}
 	periodEnd := r.store.retention.computePeriodEnd(firstRow.interval.Latest)
@@ -195,6 +195,7 @@ func (r *archiver) planFile(ctx context.Context, span periodfile.Span) (*periodf
 	runs := newOpenRuns(source)
 	err := r.visitRows(ctx, span, func(row *row) (bool, error) {
 		isAbandoned, err := readOwnArchive(r, func(a *archive) (bool, error) { return a.isAbandoned(row), nil })
+		isAbandoned = isAbandoned || row.isLost() && r.mayPassHoles()
 		if isAbandoned && (plan.IsLoss || row.ordinal == span.First) {
 			plan.IsLoss, plan.End = true, row.ordinal+1
 			return true, nil
@@ -282,9 +283,12 @@ func (r *archiver) removeNextCut(ctx context.Context, now evidence.Time) (bool, 
 		return false, r.deleteRemovedSegments(ctx)
 	}
 	for ordinal := max(current.removed.linkCount, current.base.linkCount); ordinal < current.cuts[0].linkCount; {
-		span, err := r.ensureFile(ctx, ordinal)
-		if err != nil {
-			return false, err
+		span, isHole := r.findPassedHole(ctx, ordinal)
+		if !isHole {
+			var err error
+			if span, err = r.ensureFile(ctx, ordinal); err != nil {
+				return false, err
+			}
 		}
 		ordinal = span.End
 	}

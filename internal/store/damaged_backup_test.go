@@ -11,6 +11,7 @@ import (
 
 	"github.com/hillcrest-clearing/quorate/evidence"
 	"github.com/hillcrest-clearing/quorate/internal/store/framing"
+	"github.com/hillcrest-clearing/quorate/internal/testkit/knownbug"
 )
 
 // buildIncarnations returns a chain of sender 0 with incarnationCount opening entries, each followed by three batches.
@@ -117,4 +118,24 @@ func TestRestartForgetsNoDamagedFile(t *testing.T) {
 	if store.RecheckDamage(t.Context()); len(expected) == 0 || !slices.Equal(store.ListDamagedLinks(maxSuspectCount), expected) {
 		t.Errorf("the missing links are %+v, expected %+v as before the restart", store.ListDamagedLinks(maxSuspectCount), expected)
 	}
+}
+
+func TestDamageThatNobodyHasReadIsListedAsMissing(t *testing.T) {
+	t.Parallel()
+	fs := vfs.NewMem()
+	store := openTestStore(t, fs)
+	requireNoError(t, store.Commit([]Write{{Deliveries: buildIncarnations(1)}}))
+	damaged, err := readArchive(store, func(a *archive) (*row, error) { return a.readRow(1) })
+	requireNoError(t, errors.Join(err, store.Close()))
+	name := formatFileName(archivePrefix, uint64(damaged.offset/smallTuning.segmentSize))
+	flipBit(t, fs, name, damaged.offset%smallTuning.segmentSize+framing.HeaderSize+2)
+	store = openTestStore(t, fs)
+	var violation error
+	if store.RecheckDamage(t.Context()); len(store.ListDamagedLinks(1)) == 0 {
+		violation = errors.New("the store lists no missing link, expected height 2")
+	}
+	if _, err := store.NewLinkReader().ReadLink(t.Context(), 0, 2); store.ClassifyRead(err) != ReadWrong {
+		t.Fatalf("the read of height 2 has the error %v, expected damage", err)
+	}
+	knownbug.ExpectFailure(t, "F459", violation)
 }
