@@ -23,6 +23,34 @@ through a second step in the same direction (F49), and across a leap second, whi
 | That width is a sample's | One slow round, after a reconnection, overlapped five sources of 13 that were 0.4 s off. They then confirmed each other. | `f+1` readings that miss a source now withdraw its support. While all rounds are slow, the width is a reading's. |
 
 Slow repetitions have a run within the fault bound, in which the machines freeze in turn under wide sources, so no bound on the sum exists. Repetitions faster than
-the repair delays of all members could be told from that run. They are not, since that would only lower the rate of the error.
+the repair delays of all members could be told from that run. [Those within one repair delay now are](#fast-repetitions).
 
 **Tests.** `TestUndetectedLiesAreBounded`, `TestRepeatedLiesWithinTheUncertaintyAddOneWidthEach` and `TestLargeLieOfAnyNumberOfSourcesIsNeverServed`.
+
+## Fast repetitions
+
+Each step moves the group's time out of every node's envelope, while the node's own wide source agrees with both. A node takes that for a fault of its counter. If the violated time is recent, so is that fault,
+and more than `f` at once prove a common fault. The node now flags such a fault in its readings, and opens a round. After a common fault that has moved the group's time, and while its source stays wide,
+it counts no confirmation of a member in holdover, and no round ends that state. Its readings thus keep the earlier time, and a further step is refused.
+
+The greatest simulated error after eight steps of 0.4 s at four members, with the precise lie held for 1, 3, 6 and 10 s:
+
+| Sources wide before each step for | 0.3 s | 0.6 s | 1 s | 2 s | 3 to 10 s |
+| --- | --- | --- | --- | --- | --- |
+| Before | 1.6 to 3.2 s | 2.8 to 3.2 s | 2.8 to 3.2 s | 3.2 s | 3.2 s |
+| The flag alone | 0.4 to 3.2 s | 0.4 to 3.2 s | 2.8 to 3.2 s | 3.2 s | 2.8 to 3.2 s |
+| **All of the above** | 0 to 0.4 s | 0.4 s | 0.8 s | 0.8 to 1.6 s | 2.8 to 3.2 s |
+
+The flag alone failed, since the liar and the lying source confirmed the step in the next round. Restoring the earlier envelope in addition gained nothing.
+
+**Cost.** A round for each fault of a counter. After such a common fault, time can need a reset where it used to continue with the lie.
+
+**Still open.** With sources that are wide for 2.5 to 5 s, three of four counters cannot have failed in turn either. To tell that, readings would need the age of each fault, and nodes would have to count faults over several
+repair delays. It was not built: it would only lower the rate of the error again. `TestLiesRepeatedWithinTwoRepairDelaysDoNotAddUp` is expected to fail.
+
+Beyond `n/f` repair delays, these two runs are equal at every node:
+
+- **Run A.** While the sources are wide, the machines freeze in turn for 0.4 s, each a repair delay after the last. The precise claims are then true. At most one member is faulty at a time, so time must be served.
+- **Run B.** No machine freezes, messages are slower by those pauses, and the precise claims lie by 0.4 s.
+
+**Test.** `TestFastRepeatedLiesDoNotAddUp`.

@@ -26,3 +26,31 @@ changes to `internal/clock`, and 1.04, 1.06 and 1.06 ms after.
 
 **An attempt to refute this.** A node does see a source change between a precise claim and a wide one. But if the precise claims are the true time, that run has no fault at all,
 so it must be served. Never trusting precise claims would be correct in both runs, but loses to sources that lie only at their polls. The argument holds.
+
+## A repaired source retracts its lie at once
+
+The last row of the table gains by not keeping old evidence, and pays in every answer. The same can be done only when it matters. A sample *retracts* the previous one if its claimed error has doubled,
+or its center has moved by more than both claimed errors, each by over 1 ms. The node then drops the previous sample, and opens a round, which replaces its anchor at the peers.
+
+Simulated runs with a wrong answer, of 20, with sources of ±10 ms. `f` sources at a time lie for 1 to 2 s, four times, with a pause between them. Each cell has the count before and after.
+
+| Pause | 0.1 s | 0.25 s | 0.3 s | 0.5 s | 0.75 s | 1 s |
+| --- | --- | --- | --- | --- | --- | --- |
+| 4 members, 5.5 ms ± 10 µs | 20, 1 | 20, 0 | 20, 0 | 18, 0 | 4, 0 | 0, 0 |
+| 4 members, 15 ± 10 ms | 20, 10 | 20, 0 | 20, 0 | 18, 0 | 4, 0 | 0, 0 |
+| 13 members, 5.5 ms ± 10 µs | 20, 14 | 20, 0 | 20, 0 | 17, 0 | 7, 0 | 0, 0 |
+| 13 members, 15 ± 10 ms | 20, 19 | 20, 0 | 20, 0 | 17, 0 | 7, 0 | 0, 0 |
+
+**Cost.** One round for each retraction, within the member's budget. At 61 members without faults the simulated widths and messages are unchanged.
+
+**Wrong guesses.** Retracting in holdover opened a round at each poll of a smearing source, and caused refusals afterwards. Counting a sample that narrows as a retraction opened rounds in the middle of a common fault:
+53 of 120 groups then resumed late or not at all, against 2.
+
+**What remains.** The guaranteed bound is unchanged, since that round can be slow, and a repair can be smaller than a retraction. For a pause below one poll period, these two runs are equal at every node:
+
+- **Run A.** True time is `t + 5.5 ms`. Source 0 states that precisely at its poll, source 1 at its poll 100 ms later, and the others are correct and wide. No source is ever faulty, so the precise time must be served.
+- **Run B.** True time is `t`. Source 0 lies until just after its poll, and source 1 from just before its own.
+
+Node 0 learns of the repair only at its next poll. Polling more often shortens the pause, but leaves one.
+
+**Test.** `TestRepairedSourceRetractsItsLieAtTheNextPoll`.

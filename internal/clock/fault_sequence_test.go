@@ -6,6 +6,9 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"github.com/hillcrest-clearing/quorate/evidence"
+	"github.com/hillcrest-clearing/quorate/internal/testkit/knownbug"
 )
 
 // signPreciseLie makes h a Byzantine member whose readings have offset and no flag, also after a restart.
@@ -141,6 +144,45 @@ func TestRepeatedLiesWithinTheUncertaintyAddOneWidthEach(t *testing.T) {
 			s.expectBoundedError(time.Minute, func() time.Duration { return 8 * step })
 		})
 	}
+}
+
+// findSumOfRepeatedLies lets wide sources cover each of 8 lies for wideTime, and two members then claim
+// it for preciseTime. It returns an error if an interval misses true time by more than one lie's step.
+func findSumOfRepeatedLies(t *testing.T, wideTime, preciseTime time.Duration) (violation error) {
+	t.Helper()
+	const step = 400 * time.Millisecond
+	s := startGroupWithRates(t, 4, narrowSource, 10e-6)
+	setFaulty(s.hosts, true)
+	s.scheduleRepeatedly(observationPeriod, func() {
+		for _, host := range s.hosts[1:] {
+			status, now := host.getStatus(), s.getTrueTime()
+			if miss := computeGap(status.Interval, evidence.Interval{Earliest: now, Latest: now}); status.Err == nil && miss > step {
+				violation = fmt.Errorf("at %s, node %d misses true time by %s, expected at most %s", s.elapsed, host.index, miss, step)
+			}
+		}
+	})
+	for offset := step; offset <= 8*step; offset += step {
+		setSources(s.hosts[1:], sourceState{offset: offset - step/2, claimedError: step/2 + time.Millisecond})
+		s.runForDuration(wideTime)
+		setSources(s.hosts[3:], sourceState{offset: offset, claimedError: time.Millisecond})
+		s.hosts[0].signPreciseLie(offset)
+		s.runForDuration(preciseTime)
+	}
+	return violation
+}
+
+// Each step would take a fault of all counters within a second, so the nodes know that more than f members are faulty.
+func TestFastRepeatedLiesDoNotAddUp(t *testing.T) {
+	for _, preciseTime := range []time.Duration{time.Second, 3 * time.Second, 10 * time.Second} {
+		if err := findSumOfRepeatedLies(t, 600*time.Millisecond, preciseTime); err != nil {
+			t.Error(err)
+		}
+	}
+}
+
+// Within the fault bound, three counters cannot fail in turn in less than twice repairDelay.
+func TestLiesRepeatedWithinTwoRepairDelaysDoNotAddUp(t *testing.T) {
+	knownbug.ExpectFailure(t, "K2", findSumOfRepeatedLies(t, 3*time.Second, 10*time.Second))
 }
 
 // The refusal starts before the drift has contradicted all members, so each later stage has other members in holdover.

@@ -136,7 +136,9 @@ func (n *Node) recordCounterFault(origin Estimate, offered evidence.Interval, no
 		}
 		event.setAge(origin, now)
 		n.recordContradiction(event, now)
-		n.holdover.isVouched = true
+		// If the violated time is recent, so is the fault. More than f of those show that the sources have moved the group's time.
+		n.holdover.isVouched, n.holdover.steppedUntil = true, max(n.holdover.steppedUntil, n.holdover.faultyUntil)
+		n.scheduleCounterTest(now)
 	}
 	// A time that has come back to the holdover time shows that the envelope was wrong.
 	n.holdover.blamesCounter = n.hasBadCounter(now) || !n.getHoldoverTime(now).Project(now, n.config.Drift).Overlaps(offered)

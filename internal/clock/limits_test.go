@@ -61,6 +61,22 @@ func TestRetractedAnchorDoesNotSupportNextLie(t *testing.T) {
 	}
 }
 
+// Each lie overlaps the correct sources, and the next begins just over one poll after its repair.
+func TestRepairedSourceRetractsItsLieAtTheNextPoll(t *testing.T) {
+	for _, lie := range []sourceState{preciseLie, {offset: 15 * time.Millisecond, claimedError: wideSourceError}} {
+		for seed := range uint64(4) {
+			s := startGroupWithSources(t, []int{4, 7}[seed%2], seed, wideSource)
+			for index := range 3 {
+				faultBound := s.roster.GetFaultBound()
+				setSources(s.hosts[index*faultBound:][:faultBound], lie)
+				s.expectService(time.Second + s.drawDuration(time.Second))
+				setSources(s.hosts, wideSource)
+				s.expectService(testPollInterval + 50*time.Millisecond)
+			}
+		}
+	}
+}
+
 // expectBoundedError runs for duration, and fails if an interval misses true time by more than getLimit returns.
 func (s *simulation) expectBoundedError(duration time.Duration, getLimit func() time.Duration) {
 	s.t.Helper()

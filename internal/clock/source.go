@@ -67,8 +67,14 @@ func (n *Node) recordSample(sample Sample, now time.Duration) {
 	source, interval := &n.source, sample.Project(now, n.config.Drift)
 	n.compareWithFloor(interval, now)
 	n.trackSample(sample, now)
+	// A reading in holdover covers the earlier time anyway.
+	isRetraction := source.hasEstimate && !n.holdover.isActive && sample.retractsSample(source.newest, n.config.Drift)
+	if isRetraction {
+		// The peers use this member's last anchor until a round replaces it.
+		n.scheduleCounterTest(now)
+	}
 	// After a contradiction the previous sample may overlap this one, and their intersection would keep a part of the offset.
-	if !source.hasEstimate || n.holdover.isActive && n.holdover.contradictedAt == now {
+	if !source.hasEstimate || isRetraction || n.holdover.isActive && n.holdover.contradictedAt == now {
 		source.newest, source.hasEstimate = sample, true
 	}
 	source.previous, source.newest, source.failureCount = source.newest.Estimate, sample, 0
@@ -76,6 +82,15 @@ func (n *Node) recordSample(sample Sample, now time.Duration) {
 		source.wideCount = 0
 	}
 	n.updateSuspectState(now)
+}
+
+// retractsSample reports whether s looks like the repair of a lie in previous, which it need not
+// contradict: its claimed error has doubled, or its center has moved by more than that error.
+func (s Sample) retractsSample(previous Sample, drift Drift) bool {
+	centerGap := computeGap(removeClaimedError(s.Estimate).Project(s.EarliestAt, drift),
+		removeClaimedError(previous.Estimate).Project(s.EarliestAt, drift))
+	width, previousWidth := s.GetClaimedWidth(), previous.GetClaimedWidth()
+	return width > 2*previousWidth+maxAnchorJitter || centerGap > max(width/2, previousWidth/2, maxAnchorJitter)
 }
 
 func (n *Node) updateSuspectState(now time.Duration) {

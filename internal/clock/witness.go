@@ -125,6 +125,8 @@ func (n *Node) updateSupport(readings []evidence.Reading, agreed evidence.Interv
 	// Every member that shares the step has polled its source by then.
 	holdover.isStepUnreported = holdover.isStepUnreported && session.nonceAt < holdover.contradictedAt+n.source.pollPeriod
 
+	// A common fault has moved the group's time away from the holdover time. Later rounds, and members that share the fault, may repeat it.
+	hasMovedTime := holdover.isCommon && holdover.isOnProbation(now) && n.computeEnvelopeGap(holdover.base.Project(now, drift), now) > 0
 	source := session.projectInstant(n.getSourceEstimate(now), drift)
 	if agreed != (evidence.Interval{}) {
 		if n.computeEnvelopeGap(NewEstimate(agreed, session.nonceAt, session.pathAt).Project(now, drift), now) == 0 {
@@ -134,7 +136,7 @@ func (n *Node) updateSupport(readings []evidence.Reading, agreed evidence.Interv
 			holdover.support = support{isOutvoted: holdover.isOutvoted}
 			return
 		}
-		holdover.isCommon = isCommon
+		holdover.isCommon = isCommon || hasMovedTime
 	}
 	// A slow round overlaps a wrong source too. If several such sources then prevent all rounds, only a failed one can show that.
 	missesSource := func(reading *evidence.Reading) bool {
@@ -151,7 +153,7 @@ func (n *Node) updateSupport(readings []evidence.Reading, agreed evidence.Interv
 		holdover.isOutvoted = false
 	}
 	alternative := session.projectInstant(n.getAlternativeTime(now), drift)
-	voucherCount, witnessCount, confirmationCount := n.countSupport(readings, source, alternative)
+	voucherCount, witnessCount, confirmationCount := n.countSupport(readings, source, alternative, hasMovedTime)
 	isWitnessed, isConfirmed := witnessCount > roster.GetFaultBound() && !holdover.isCommon, confirmationCount > roster.GetFaultBound()
 	// An opener can omit readings, so one bundle withdraws no support.
 	holdover.isVouched = holdover.isVouched || voucherCount > roster.GetFaultBound()
@@ -186,7 +188,7 @@ func (n *Node) recordLies(round *evidence.Round) {
 
 // countSupport counts the other members' counted readings that overlap source, those of witnesses, and those that miss alternative.
 func (n *Node) countSupport(
-	readings []evidence.Reading, source, alternative evidence.Interval,
+	readings []evidence.Reading, source, alternative evidence.Interval, hasMovedTime bool,
 ) (voucherCount, witnessCount, confirmationCount int) {
 	for index := range readings {
 		reading := &readings[index]
@@ -201,7 +203,8 @@ func (n *Node) countSupport(
 			witnessCount++
 		}
 		// A member does not notice a common jump within the width of its reading.
-		if gap := computeGap(reading.Interval, alternative); gap > reading.Interval.GetWidth() || gap > 0 && !n.holdover.isCommon {
+		gap, mayShareFault := computeGap(reading.Interval, alternative), hasMovedTime && hasFlag(reading, flagHoldover)
+		if !mayShareFault && (gap > reading.Interval.GetWidth() || gap > 0 && !n.holdover.isCommon) {
 			confirmationCount++
 		}
 	}
