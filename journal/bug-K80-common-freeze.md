@@ -1,6 +1,6 @@
 # K80: votes of more than `f` frozen members end too early
 
-**Found by** the project's own fault tests. What no rule below closes is an [assumption](../docs/guarantees.md#assumptions).
+**Found by** the project's own fault tests. [A sample for each block](#a-sample-for-each-block) closes it for outside sources that answer in time. What no rule closes is an [assumption](../docs/guarantees.md#assumptions).
 
 **Cause.** A vote has its member's trusted time, which a freeze leaves behind, and the stamp rule tolerates `f` such votes. With one and with three processes
 that were all 5 s behind, the next bulletin's interval ended 5 s early.
@@ -69,3 +69,47 @@ The last case also affects `/v1/time`. It equals a common lie of `n-f` sources a
 
 The pair holds for sources inside `S`. For the others it remains a choice of cost, which the assumption states.
 `TestErrorAfterCommonFreezeIsBounded` has the case of the test that was expected to fail, and replaces it.
+
+## A sample for each block
+
+A later model-run check showed stamps and also `/v1/time` 5 s early for up to 145 ms after a common freeze, with four processes and correct outside sources. The cost above is now paid by default.
+
+**Votes.** An echo waits for a sample whose query began after its block arrived. The query runs beside the sync and the wait for the round, and waiting votes share it. The vote's `latest` is widened to the sample,
+but only to 1 ns after the stamp's end. It is then late, and a stamp needs `f+1` timely votes. So the stamp rule tolerates `f` votes without a sample, and a source that is a day ahead costs no vote of the quorum.
+No voting rule changes, since a slow block causes the same late vote.
+
+**Checks.** The node queries its source beside the peers, and widens its answer to the sample. If the source is silent, wide or in disagreement, it asks the peers again, with the top bit of the nonce set.
+Each then widens its reply to a new sample of its own. A peer of 97a26c95 ignores that bit, and counts among the `f`.
+
+**The server.** At most one query is in flight, and at most 1,000 a second are sent, on a socket that is shared for 250 ms. A caller waits 50 ms, counted in steps so that a stall of the process uses only one.
+A timeout suspends the queries for 250 ms, doubling to 64 s. A failed or slow poll, a kiss-of-death and a `time_poll_interval` above its default turn them off. So a dead source delays one or two votes of its member.
+
+| Option | Why not |
+| --- | --- |
+| Only the sender queries | It adds a round trip before the batch, and protects no sender whose source is silent or wrong. |
+| Only the relay queries, and withholds the certificate | One query for each block, but one faulty relay defeats it. |
+| Widen the vote fully | A source that is far ahead would make its member's votes useless for the quorum, and release times late. |
+| Peers query for every check | Each progress line would cost `2f+1` queries. |
+| Always widen `/v1/time` to the own source | A member with a wide or lying source would no longer serve the group's precision. |
+
+**Cost.** Three alternating runs of 31 processes at 1,500 bulletins/s, before the shared socket, on 32 virtual cores of an AMD EPYC with a load average of 35 to 67 from other work. They show the order of magnitude only.
+
+| | 97a26c95 | With samples |
+| --- | --- | --- |
+| Latency p50 / p99, ms | 96 / 235, 22 / 59, 13 / 41 | 115 / 433, 19 / 49, 17 / 47 |
+| Cores of all nodes | 5.0, 9.6, 11.6 | 5.5, 11.3, 12.1 |
+| Cores of the harness, with its NTP servers | 0.6, 0.9, 1.0 | 0.7, 1.3, 1.3 |
+| `/v1/time` latency p50, ms | 5.8, 1.5, 1.1 | 6.6, 1.6, 1.5 |
+
+On that host a query of chronyd took 347, 364 and 364 µs of processor time in an otherwise idle node, much of it to wake threads, and 257, 328 and 328 µs with the shared socket.
+A node completes at most 1,000 checks a second, and one with a faulty source needs two round trips for each. Above 100 members, stock ntpsec tolerated the default of one poll a second. By its documented limit it now answers `RATE`, which slows the polls to one in 2 s.
+
+**What remains.** The two runs above, with one more condition on run A:
+
+- More than `f` members get no sample in time, or are faulty. In A their sources are slow or limit the rate, and the bulletin must still be delivered. In B the queries are pending or were never allowed.
+- The sources froze too, and give equal samples in both runs.
+
+A confirmation's vote and a checkpoint take no sample, which is a choice of cost. A freeze before the first makes a release time early, as [a stall](../docs/guarantees.md#what-no-algorithm-can-detect) after it does.
+
+**Tests.** `TestCommonFreezeGivesNoStaleStampOrTime` with real processes, `TestEchoWaitsForASampleFromAfterItsBlock`, `TestCommonFreezeWithOutsideSourcesGivesNoStaleTime`,
+`TestUnresponsiveSourceDelaysFewCalls` and `TestQueriesOnDemandBackOffFromASilentRateLimit`.

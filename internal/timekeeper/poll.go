@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/hillcrest-clearing/quorate/internal/clock"
+	"github.com/hillcrest-clearing/quorate/internal/config"
 	"github.com/hillcrest-clearing/quorate/internal/timesource"
 	"github.com/hillcrest-clearing/quorate/internal/wait"
 )
@@ -101,10 +102,12 @@ func (k *Keeper) allowsOnDemandQuery() bool {
 	return !hasFailed && !k.isRateLimited()
 }
 
+// isRateLimited reports whether the poll period exceeds the default, which tells that the server limits the rate.
 func (k *Keeper) isRateLimited() bool {
+	defaultInterval, _ := config.ComputeDefaultTiming(k.config.Roster.GetMemberCount())
 	k.mutex.Lock()
 	defer k.mutex.Unlock()
-	return k.polls.getPeriod(k.config.Counter.Read()) > maxOnDemandInterval
+	return k.polls.getPeriod(k.config.Counter.Read()) > defaultInterval
 }
 
 // querySource reads one sample. isStalled is true if this process did not run at the middle or the end of timeout.

@@ -11,8 +11,6 @@ const (
 	// limitedPollPeriod is the period while the server limits the rate. ntpsec's default limit
 	// is an average of one request a second, and it answers again 1.8 s after the first RATE.
 	limitedPollPeriod = 2 * time.Second
-	// maxOnDemandInterval is the default time_poll_interval. A longer one tells that the server limits the rate.
-	maxOnDemandInterval = 250 * time.Millisecond
 	// minHoldTime and maxHoldTime bound how long a kiss-of-death stays in effect.
 	minHoldTime, maxHoldTime = 16 * time.Second, 1024 * time.Second
 	// A sample that a month's end voids is replaced before nextAt, by polls that are earlyPollDelay apart.

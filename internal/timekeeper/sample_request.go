@@ -21,7 +21,7 @@ const (
 	demandCost, demandBurst = time.Millisecond, 50 * time.Millisecond
 	// The server may drop queries above some rate, and the polls with them. So a timeout suspends the
 	// requests for a backoff that doubles within these bounds, until backoffResetCount in a row have been answered.
-	minDemandBackoff, maxDemandBackoff, backoffResetCount = maxOnDemandInterval, 64 * time.Second, 100
+	minDemandBackoff, maxDemandBackoff, backoffResetCount = 250 * time.Millisecond, 64 * time.Second, 100
 )
 
 var errNoSample = fmt.Errorf("%w: time_source does not answer, so a freeze of this machine would go unnoticed", clock.ErrUnavailable)

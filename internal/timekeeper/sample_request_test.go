@@ -8,6 +8,8 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/hillcrest-clearing/quorate/evidence"
+	"github.com/hillcrest-clearing/quorate/internal/testkit/testroster"
 	"github.com/hillcrest-clearing/quorate/internal/timesource"
 )
 
@@ -73,7 +75,7 @@ func TestShortFreezeOfGroupWithoutFaultBoundGivesNoStaleTime(t *testing.T) {
 					updateMachines(machines, func(member *machine) { member.addedError = 50 * time.Millisecond })
 					time.Sleep(3 * time.Second)
 					updateMachines(machines, func(member *machine) { member.sourceError = sourceError })
-					time.Sleep(maxOnDemandInterval)
+					time.Sleep(defaultPollInterval)
 					updateMachines(machines, func(member *machine) { member.sourceError = nil })
 					keeper, resumedAt := machines[0].keeper, freezeMachines(machines, 95*time.Millisecond)
 					var group sync.WaitGroup
@@ -150,7 +152,7 @@ func TestUnresponsiveSourceDelaysFewCalls(t *testing.T) {
 				machines := startMachines(t, 4)
 				updateMachines(machines[:1], sourceFaults[name])
 				sampleCount, timeoutCount := machines[0].querySourceRepeatedly(t, 1, duration)
-				if maxCount := int(duration/maxOnDemandInterval) + 2; sampleCount > maxCount || timeoutCount > 2 {
+				if maxCount := int(duration/defaultPollInterval) + 2; sampleCount > maxCount || timeoutCount > 2 {
 					t.Errorf("%d queries and %d timeouts, expected at most %d and 2", sampleCount, timeoutCount, maxCount)
 				}
 				updateMachines(machines[:1], func(member *machine) { member.sourceDelay, member.sourceError = 0, nil })
@@ -168,7 +170,7 @@ func TestQueriesOnDemandBackOffFromASilentRateLimit(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const duration, maxTimeoutCount = 10 * time.Second, 6
 		machines := startMachines(t, 4)
-		updateMachines(machines, func(member *machine) { member.sourceCost = maxOnDemandInterval / 2 })
+		updateMachines(machines, func(member *machine) { member.sourceCost = defaultPollInterval / 2 })
 		var group sync.WaitGroup
 		defer group.Wait()
 		for _, member := range machines {
@@ -183,4 +185,16 @@ func TestQueriesOnDemandBackOffFromASilentRateLimit(t *testing.T) {
 			time.Sleep(50 * time.Millisecond)
 		}
 	})
+}
+
+func TestPollIntervalAboveItsDefaultTurnsOffQueriesOnDemand(t *testing.T) {
+	for memberCount, defaultInterval := range map[int]time.Duration{4: defaultPollInterval, evidence.MaxSmallGroupSize + 1: time.Second} {
+		for _, interval := range []time.Duration{defaultInterval, defaultInterval + time.Millisecond} {
+			config := newTestConfig(t, testroster.NewGroup(memberCount), 0, &testHost{Counter: hostCounter})
+			config.PollInterval = interval
+			if isAllowed := New(config).allowsOnDemandQuery(); isAllowed != (interval == defaultInterval) {
+				t.Errorf("allowsOnDemandQuery is %t with %d members and %s, expected the opposite", isAllowed, memberCount, interval)
+			}
+		}
+	}
 }

@@ -40,7 +40,7 @@ func TestQueriesBetweenPollsShareASocketAndSkipCopies(t *testing.T) {
 	for index, expectsReuse := range []bool{false, true, false, true} {
 		previous := source.socket.Conn
 		if _, err := source.ReadSample(t.Context()); err != nil || (source.socket.Conn == previous) != expectsReuse {
-			t.Fatalf("query %d: error is %v and reuse is %t, expected none and %t", index, err, source.socket.Conn == previous, expectsReuse)
+			t.Fatalf("query %d: error %v and reuse %t, expected none and %t", index, err, source.socket.Conn == previous, expectsReuse)
 		}
 		localCounter.value += maxSocketAge / 2
 	}
