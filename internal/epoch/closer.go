@@ -94,6 +94,8 @@ type Closer struct {
 	// isFloorPostdated is true once the member has found that the last sequence floor was above the time.
 	// hasPostdatedLinks is the result of HasPostdatedLinks in this ballot.
 	isFloorPostdated, hasPostdatedLinks bool
+	// recoveryBlockers takes n² steps, so each ballot computes it once.
+	recoveryBlockers []int
 	// lossStatements is nil, or has the f+1 that authorize this member's proposal of a recovery.
 	lossStatements []Statement
 	// senders is indexed by sender. It is nil until the member has rejoined or needs a recovery.

@@ -78,13 +78,7 @@ func (c *Closer) listAwaitedPeers() (reported, unreported []int) {
 
 // ListRecoveryBlockers returns the peers that have sent no status for a recovery, or claim links above this member's heads.
 // It returns nil until the recovery has lasted longer than such states usually do.
-func (c *Closer) ListRecoveryBlockers() []int {
-	if c.senders == nil || c.now.Counter-c.sealedAt < lossStatementLifetimes*c.Roster.Limits.BlockLifetime || !c.isRecovering() {
-		return nil
-	}
-	reported, unreported := c.listAwaitedPeers()
-	return append(unreported, slices.DeleteFunc(reported, func(peer int) bool { return !c.mayHaveDeliveredLock(peer) })...)
-}
+func (c *Closer) ListRecoveryBlockers() []int { return c.recoveryBlockers }
 
 // computeRecovery returns the only one that this member proposes or prepares in the current ballot.
 func (c *Closer) computeRecovery() (_ evidence.Recovery, isKnown bool) {
@@ -114,6 +108,11 @@ func (c *Closer) prepareRecovery() {
 	floor, _ := c.computeFloor()
 	c.hasPostdatedLinks = c.isNearLastFloor(floor) && c.HasPostdatedLinks()
 	c.computeRecovery() // It starts the fetches for the bounds of the losses.
+	if c.recoveryBlockers = nil; c.isRecovering() && c.now.Counter-c.sealedAt >= lossStatementLifetimes*c.Roster.Limits.BlockLifetime {
+		reported, unreported := c.listAwaitedPeers()
+		claimants := slices.DeleteFunc(reported, func(peer int) bool { return !c.mayHaveDeliveredLock(peer) })
+		c.recoveryBlockers = slices.Concat(unreported, claimants)
+	}
 }
 
 // buildRecoveryProposal returns nil if the member cannot propose one.
@@ -166,7 +165,7 @@ func (c *Closer) canAbandonLocks() bool {
 	if unreported != nil && c.report.Certificate != nil && !c.report.hasPreparedRecovery() {
 		return false
 	}
-	return !slices.ContainsFunc(append(reported, unreported...), c.mayHaveDeliveredLock)
+	return !slices.ContainsFunc(slices.Concat(unreported, reported), c.mayHaveDeliveredLock)
 }
 
 // mayHaveDeliveredLock reports whether this member has a lock of a sender of which peer may have links above this member's head.
