@@ -34,6 +34,7 @@ func (d *adopter) importFiles(ctx context.Context) (hasAdvanced bool, err error)
 	state := &d.store.retention
 	state.fileMutex.Lock()
 	defer state.fileMutex.Unlock()
+	defer func() { state.isImportDue.Store(hasAdvanced || err != nil) }()
 	r := state.pendingImport.Swap(nil)
 	isContinued := r != nil
 	if !isContinued || !slices.Equal(r.heads, d.store.GetHeads()) {

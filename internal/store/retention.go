@@ -82,6 +82,8 @@ type retentionState struct {
 	hasRefusedOwnFile atomic.Bool
 	// importedFiles is the set of the files at the last complete import. fileMutex guards it.
 	importedFiles map[periodfile.File]bool
+	// isImportDue is true from the opening of a copy, or the start of an import, until an import has accounted for all files.
+	isImportDue atomic.Bool
 	// pendingImport is nil unless importFiles has more steps.
 	pendingImport atomic.Pointer[fileImport]
 	// offer is nil unless an import waits for a proof.

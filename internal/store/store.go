@@ -148,6 +148,7 @@ func openStore(options Options, tuning tuning) (*Store, error) {
 		retention:          retentionState{Retention: options.Retention}, omitsOlderLinks: options.OmitsOlderLinks, parent: options.parent,
 	}}
 	s.prepareWrites = options.PrepareWrites
+	s.retention.isImportDue.Store(options.IsCopy)
 	s.pendingAppend.Store(new(func() {}))
 	// The directory of a later epoch can wait for a writable disk, since that of epoch 1 has the lock and shows that the path is right.
 	if err := s.directory.createDirectory(); err != nil && (s.roster.Epoch == 1 || !isUnwritable(err)) {

@@ -31,7 +31,7 @@ func (a *archive) mustKeepFile(file periodfile.File) bool {
 		return false
 	}
 	isUpper := file.End > a.getLinkCount()
-	if !isUpper { // Another delivery order can have upper links at lower ordinals.
+	if !isUpper && a.retention.isImportDue.Load() { // Another delivery order can have upper links at lower ordinals.
 		isUpper, _ = a.hasUpperBulletins(file) // An unreadable file is superseded only for verified files of its whole span.
 	}
 	if isUpper {

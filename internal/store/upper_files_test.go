@@ -10,6 +10,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"github.com/hillcrest-clearing/quorate/evidence"
 )
 
 // newBackupFixture restores a data directory that ends inside the first of the files that were written after its backup.
@@ -60,6 +62,32 @@ func TestRetentionKeepsAFileThatReachesAboveARestoredStore(t *testing.T) {
 			f.requireImport(f.fs, store, nil)
 		})
 	}
+}
+
+// The restored store has more links than the file, and all of another sender.
+func TestRetentionKeepsALowerFileWithUpperLinksUntilTheImport(t *testing.T) {
+	t.Parallel()
+	fs, archived, heads := vfs.NewMem(), buildIncarnations(1), make([]evidence.Head, testGroup.GetMemberCount())
+	requireNoError(t, openRetainingStore(t, fs, hourlyRetention).Close())
+	_, err := vfs.Clone(fs, fs, testDirectory, "/backup")
+	requireNoError(t, err)
+	store, now := openRetainingStore(t, fs, hourlyRetention), startTime.Add(2*time.Hour)
+	requireNoError(t, errors.Join(store.Commit([]Write{{Deliveries: archived}}), store.ArchivePeriods(t.Context(), now, failFetch)))
+	requireNoError(t, errors.Join(store.Close(), fs.RemoveAll(testDirectory)))
+	_, err = vfs.Clone(fs, fs, "/backup", testDirectory)
+	requireNoError(t, err)
+	options := newTestOptions(fs)
+	options.Retention, options.IsCopy = hourlyRetention, true
+	store, err = openStore(options, smallTuning)
+	requireNoError(t, err)
+	defer store.Close()
+	for incarnation := range uint64(len(archived)) {
+		opening := testGroup.SignOpening(1, incarnation+1, heads[1])
+		requireNoError(t, store.Commit([]Write{{Deliveries: testGroup.Deliver(heads, startTime, opening)}}))
+	}
+	requireNoError(t, store.ArchivePeriods(t.Context(), now, failFetch))
+	requireNoError(t, (&adoptionFixture{workload: newWorkload(1), t: t}).importArchive(store))
+	requireLinks(t, store, archived)
 }
 
 func TestAdoptionFailsUntilTheWriterHasRecovered(t *testing.T) {
