@@ -100,8 +100,7 @@ type Closer struct {
 	lossStatements []Statement
 	// senders is indexed by sender. It is nil until the member has rejoined or needs a recovery.
 	senders []senderLocks
-	// isEngineSynced is true if the disk has the heads of senders, and each lock that the engine has taken from a LockReply.
-	// A rejoin then restores the links that this member prepares, unless they are outranked.
+	// isEngineSynced is true if the disk has the heads of senders.
 	isEngineSynced bool
 	// isStored has the digests of the links that StoreLinks has taken.
 	isStored map[evidence.Digest]bool
@@ -256,8 +255,8 @@ func (c *Closer) Step(now Now, from int, message Message) {
 	c.advanceBallot()
 }
 
-// Tick runs the timers. chains is nil, or indexed by sender: what the disk holds at the time of the call, provided
-// that the engine is sealed, has rejoined or needs a recovery, and has nothing left to store.
+// Tick runs the timers. chains is nil, or indexed by sender: a result of broadcast.Engine.TakeStoredChains.
+// The disk holds it, and the sealed engine had it no earlier than the previous call with chains.
 func (c *Closer) Tick(now Now, chains []Chain) {
 	if c.now = now; c.report == nil {
 		return
