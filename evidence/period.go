@@ -44,9 +44,12 @@ type periodFile struct {
 	// parts is not verified.
 	parts    []ExportPart
 	distance uint64
-	// nextHeights has, for each chain, the heights of the file's links that were ahead of it at the last read.
-	nextHeights map[*periodChain]SequenceRange
+	// nextLinks has, for each chain, the file's links that were ahead of it at the last read.
+	nextLinks map[*periodChain]linkRanges
 }
+
+// linkRanges encloses the heights of some links, and the first sequences of their batches.
+type linkRanges struct{ heights, sequences SequenceRange }
 
 // periodBound is a checkpoint with the instant at which it starts or ends a period.
 type periodBound struct {
@@ -239,6 +242,7 @@ func (v *periodVerifier) followChains() error {
 		file.distance = math.MaxUint64
 		for index := range file.parts {
 			file.distance = min(file.distance, v.chains.computeDistance(&file.parts[index]))
+			v.chains.addJunctions(&file.parts[index])
 		}
 	}
 	files := slices.DeleteFunc(slices.Clone(v.files), func(file *periodFile) bool { return file.distance == math.MaxUint64 })
@@ -261,8 +265,8 @@ func (v *periodVerifier) followChains() error {
 
 // hasNextLink reports whether other files have advanced a chain to a link of f since its last read.
 func (f *periodFile) hasNextLink() bool {
-	for chain, heights := range f.nextHeights {
-		if chain.reached.Height < chain.end.Height && heights.Contains(chain.reached.Height+1) {
+	for chain, next := range f.nextLinks {
+		if !chain.isComplete() && (next.heights.Contains(chain.reached.Height+1) || next.sequences.Contains(chain.getJunctionSequence())) {
 			return true
 		}
 	}
@@ -270,7 +274,7 @@ func (f *periodFile) hasNextLink() bool {
 }
 
 func (v *periodVerifier) followFile(file *periodFile) error {
-	nextHeights, lastEpoch := map[*periodChain]SequenceRange{}, file.parts[len(file.parts)-1].Roster.Epoch
+	nextLinks, lastEpoch := map[*periodChain]linkRanges{}, file.parts[len(file.parts)-1].Roster.Epoch
 	isNeeded := false
 	visit := exportVisitor{visitLink: func(roster *Roster, manifest *ExportManifest, link *Link) {
 		if chains := v.chains[roster.digest]; chains != nil {
@@ -279,9 +283,12 @@ func (v *periodVerifier) followFile(file *periodFile) error {
 				isNeeded, v.result.WithholdsBodies = true, v.result.WithholdsBodies || manifest.WithholdsBodies
 			}
 			if link.Ready.Height > chain.reached.Height+1 {
-				heights := nextHeights[chain]
-				heights.Include(link.Ready.Height)
-				nextHeights[chain] = heights
+				next, batch := nextLinks[chain], link.GetBatch()
+				next.heights.Include(link.Ready.Height)
+				if batch != nil && batch.FirstSequence > max(chain.reached.LastSequence, chain.startSequence)+1 {
+					next.sequences.Include(batch.FirstSequence)
+				}
+				nextLinks[chain] = next
 			}
 		}
 	}}
@@ -292,8 +299,8 @@ func (v *periodVerifier) followFile(file *periodFile) error {
 	if isNeeded {
 		v.result.VerifiedPaths = append(v.result.VerifiedPaths, file.path)
 	}
-	if file.nextHeights = nil; file.parts != nil {
-		file.nextHeights = nextHeights
+	if file.nextLinks = nil; file.parts != nil {
+		file.nextLinks = nextLinks
 	}
 	for _, part := range file.parts {
 		if chains := v.chains[part.Roster.digest]; chains != nil {

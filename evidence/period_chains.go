@@ -13,9 +13,10 @@ type periodChain struct {
 	// sequences has the bulletins between the two heads.
 	sequences    SenderRange
 	reached, end Position
-	// firstSequence is that of the sender's first bulletin in the period if the start has no digest, or precedes all of the epoch.
-	// Otherwise it is 0. The chain can start at that bulletin, since an export may omit the opening entries before it.
-	firstSequence uint64
+	// Exports omit the opening entries that follow startSequence, the last one before the epoch, and those that follow each of
+	// junctions, which are of checkpoints without digests. There the next batch continues the chain.
+	startSequence uint64
+	junctions     []uint64
 	// endsAtClosing is false if end is of a checkpoint.
 	endsAtClosing bool
 	// lastBatch is the digest of the last reached link with a batch, or else of the start. closingBatch is zero, or that of the epoch's
@@ -53,13 +54,16 @@ func newPeriodChains(start, end *periodBound) (periodChains, []*Roster) {
 			if start != nil && roster.Epoch == start.part.Roster.Epoch {
 				chain.reached = getCheckpointHead(start.checkpoint, sender)
 			}
-			if chain.reached.LastSequence <= startSequences[sender] || chain.reached.Digest == (Digest{}) {
-				chain.firstSequence = max(chain.reached.LastSequence, startSequences[sender]) + 1
-			}
+			chain.startSequence = startSequences[sender]
 			if roster.Epoch == end.part.Roster.Epoch {
 				chain.end = getCheckpointHead(end.checkpoint, sender)
 			} else {
 				chain.end, chain.endsAtClosing = epochs.FindClosing(roster.Epoch).Heads[sender], true
+			}
+			for _, bound := range []Position{chain.reached, chain.end} {
+				if bound.Digest == (Digest{}) {
+					chain.junctions = append(chain.junctions, bound.LastSequence)
+				}
 			}
 			chain.sequences = SenderRange{member.Name, SequenceRange{First: chain.reached.LastSequence + 1, Last: chain.end.LastSequence}}
 			chain.visitedSequence, chain.lastBatch = chain.reached.LastSequence, chain.reached.Digest
@@ -69,10 +73,29 @@ func newPeriodChains(start, end *periodBound) (periodChains, []*Roster) {
 	return chains, rosters
 }
 
-// isComplete requires no opening entry after the last batch if the end has no digest, since an export then has none.
+// addJunctions adds those of the valid checkpoints without digests in part. An archive file has every opening entry.
+func (c periodChains) addJunctions(part *ExportPart) {
+	chains := c[part.Roster.digest]
+	for _, checkpoint := range part.Manifest.Period.listCheckpoints() {
+		if chains != nil && !part.Manifest.IsArchive && checkpoint.Digests == nil && part.Roster.VerifyCheckpoint(checkpoint) == nil {
+			for sender, chain := range chains {
+				chain.junctions = append(chain.junctions, checkpoint.Lengths[sender].LastSequence)
+			}
+		}
+	}
+}
+
+// getJunctionSequence returns the sequence at which a batch continues c after omitted opening entries, or 0.
+func (c *periodChain) getJunctionSequence() uint64 {
+	if c.reached.LastSequence <= c.startSequence || slices.Contains(c.junctions, c.reached.LastSequence) {
+		return max(c.reached.LastSequence, c.startSequence) + 1
+	}
+	return 0
+}
+
 func (c *periodChain) isComplete() bool {
-	return c.end.LastSequence < c.firstSequence || c.closingBatch != Digest{} && c.closingBatch == c.lastBatch ||
-		c.reached.LastSequence == c.end.LastSequence && (c.end.Digest == Digest{} || c.reached.Digest == c.end.Digest)
+	return c.end.LastSequence < c.getJunctionSequence() || c.closingBatch != Digest{} && c.closingBatch == c.lastBatch ||
+		c.reached == c.end
 }
 
 // addLink advances c if link is its next one. A batch counts only in a file whose range, sequences, has all its bulletins.
@@ -86,7 +109,7 @@ func (c *periodChain) addLink(link *Link, sequences SequenceRange, hasLaterEpoch
 		c.closingBatch, isNeeded = link.Ready.Digest, true
 	}
 	isNext := link.Ready.Height == c.reached.Height+1 && (c.reached.Digest == Digest{} || link.Ready.Predecessor == c.reached.Digest)
-	isFirst := batch != nil && batch.FirstSequence == c.firstSequence && c.reached.LastSequence < c.firstSequence
+	isFirst := batch != nil && batch.FirstSequence == c.getJunctionSequence()
 	if (isNext || isFirst) && link.Ready.Height <= c.end.Height &&
 		(batch == nil || sequences.Contains(batch.FirstSequence) && sequences.Contains(batch.GetLastSequence())) {
 		if c.reached, isNeeded = link.GetHead().Position, true; batch != nil {

@@ -56,6 +56,9 @@ func (e epochHistory) writeOpeningFile() []byte {
 
 // generateRestartVectors continues e. node-1 restarts without a further bulletin.
 func generateRestartVectors(e epochHistory) ([]vector, []periodVector) {
+	first := e.signCheckpoint()
+	e.now = e.now.Add(time.Second)
+	e.deliverEntries(e.signBatch(2, newTextContent("before its restart")))
 	beforeRestart := e.signCheckpoint()
 	e.deliverEntries(e.SignOpening(1, 2, e.heads[1]), e.SignOpening(2, 2, e.heads[2]))
 	e.deliverEntries(e.signBatch(2, newTextContent("after its restart")))
@@ -65,6 +68,7 @@ func generateRestartVectors(e epochHistory) ([]vector, []periodVector) {
 	e.deliverEntries(e.SignOpening(3, 2, e.heads[3]))
 	files := []vector{
 		newValidVector("no-digests.export", "checkpoints without digests around restarts", e.exportBetween(beforeRestart, afterRestart)),
+		newValidVector("before-restart.export", "the period before no-digests.export", e.exportBetween(first, beforeRestart)),
 		newValidVector("opening.export", "the opening entry between start.export and end.export", opening),
 		newValidVector("later-opening.export", "an opening entry after end.export", e.writeOpeningFile()),
 	}
@@ -79,6 +83,12 @@ func generateRestartVectors(e epochHistory) ([]vector, []periodVector) {
 			Description: "opening entries that checkpoints without digests count", Files: []string{"no-digests.export"},
 			Period:        evidence.Interval{Earliest: beforeRestart.Latest, Latest: afterRestart.Earliest},
 			VerifiedFiles: []string{"no-digests.export"},
+		},
+		{
+			Description:   "an opening entry between two such exports, of which the later is read first",
+			Files:         []string{"no-digests.export", "before-restart.export"},
+			Period:        evidence.Interval{Earliest: first.Latest, Latest: afterRestart.Earliest},
+			VerifiedFiles: []string{"before-restart.export", "no-digests.export"},
 		},
 		{
 			Description: "a file that advances no chain", Period: between,

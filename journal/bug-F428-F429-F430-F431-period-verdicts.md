@@ -8,7 +8,7 @@
 | F429 | A period's report, and a proof as CSV, had no warning of given-up bulletins. | The period dropped `OutsideHistory`, and only a comparison added the proof's warning. | Both reports have the warning. |
 | F430 | After a restore, `verify` reported 1.8e15 omissions, and `verify.mjs` none. | The unconnected range started below the sequence floor. | It starts at `ComputeStartSequences`. |
 | F431 | A new file without a token failed an old period. | Each file that was read counted as needed. | A file counts if it has a bound or advances an incomplete chain. |
-| F431 | An export with checkpoints of an earlier release failed as a period. | The chain had to reach heights whose opening entries no such export has. | A bound without digests requires only the sequences. |
+| F431 | An export with checkpoints of an earlier release failed as a period. | The chain had to reach heights whose opening entries no such export has. | At a checkpoint without digests, the next batch continues the chain. A first fix did that only at the period's bounds, and a random load then failed between two consecutive exports. |
 | F431 | One more overlapping export failed a period. | Its nearer checkpoint named an opening entry that no file connects. | The verifier then tries the own checkpoints of the exports that span it. |
 
 | Option | Why not |
