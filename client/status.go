@@ -47,6 +47,8 @@ type Status struct {
 	TimeSources []SourceStatus `json:"time_sources"`
 	Misbehavior []Misbehavior  `json:"misbehavior"`
 	Storage     StorageStatus  `json:"storage"`
+	// ReadTopics are the topic prefixes that the request's token may read. It is empty if the token may read all topics.
+	ReadTopics []string `json:"read_topics,omitempty"`
 }
 
 // Health is the state that decides how a node answers requests.

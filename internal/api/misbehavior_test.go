@@ -35,7 +35,8 @@ func TestStatusHoldsTheRostersOfItsProofsOnce(t *testing.T) {
 	expectEqual(t, "the proofs share their rosters", &built[0].Proof.Rosters[0] == &built[memberCount-1].Proof.Rosters[0], true)
 
 	response := &writeSizeRecorder{ResponseRecorder: httptest.NewRecorder()}
-	requireNoError(t, f.server.handleGetStatus(response, httptest.NewRequestWithContext(t.Context(), "", "/", nil), nil))
+	request := httptest.NewRequestWithContext(t.Context(), "", "/", nil)
+	requireNoError(t, f.server.handleGetStatus(response, request, &parameters{token: &token{}}))
 	if size := response.Body.Len(); response.maxWriteSize > size/2 {
 		t.Errorf("one write has %d of %d bytes, expected at most half", response.maxWriteSize, size)
 	}

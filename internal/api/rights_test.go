@@ -116,6 +116,8 @@ func TestReadTopicsSelectTheReadableRecords(t *testing.T) {
 		}
 		expectEqual(t, "result of "+query, strings.Join(bodies, " "), expected)
 	}
+	status := decodeResponse[client.Status](f.sendAsDesk("GET /v1/status", "").requireStatus(200))
+	expectEqual(t, "read topics", strings.Join(status.ReadTopics, " "), "eq. news")
 	f.sendAsDesk("GET /v1/bulletins/node-0/1/proof", "").requireStatus(200)
 	f.sendAsDesk("GET /v1/bulletins?topic=eq", "").expectProblem(client.CodeForbidden, `names "eq"`)
 }

@@ -89,8 +89,9 @@ func (s *Server) checkReadiness(health node.Health) error {
 	return nil
 }
 
-func (s *Server) handleGetStatus(response http.ResponseWriter, request *http.Request, _ *parameters) error {
+func (s *Server) handleGetStatus(response http.ResponseWriter, request *http.Request, query *parameters) error {
 	status, _ := s.readStatus(request.Context())
+	status.ReadTopics = query.token.ReadTopics
 	streamJSON(response, status)
 	return nil
 }

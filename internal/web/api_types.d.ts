@@ -26,8 +26,8 @@ interface BulletinPage {
   bulletins: Bulletin[];
   next_page_token?: string;
   overlapping_keys?: string[];
-  /** Absent if the node is not current, so that the page may omit bulletins. */
   lost?: Record<string, number>;
+  /** Absent if the page may omit bulletins. */
   complete_through?: string;
 }
 
@@ -86,6 +86,7 @@ interface NodeStatus {
   peers: PeerStatus[];
   senders: SenderStatus[];
   gaps?: { sender: string; first_sequence: number; last_sequence: number }[];
+  read_topics?: string[];
   former_sequences?: Record<string, number>;
   time: { now?: Interval; round?: Interval };
   time_sources: SourceStatus[];

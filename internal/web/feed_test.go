@@ -143,20 +143,3 @@ func TestBulletinIsReadableOnAPhone(t *testing.T) {
 	page.waitForText(newestPreview, "body 1") // The download has failed by now.
 	page.waitForValue(`[document.querySelector("#detail-body").scrollTop, document.querySelector("#detail-error").hidden]`, "0,true")
 }
-
-func TestFeedOfATokenWithReadTopicsSearches(t *testing.T) {
-	node := startFakeNode(t)
-	node.publishNumberedBodies(3)
-	node.setInterceptor(func(response http.ResponseWriter, request *http.Request) bool {
-		isLookup := strings.HasPrefix(request.URL.Path, "/v1/bulletins/")
-		if isLookup {
-			response.WriteHeader(http.StatusForbidden)
-		}
-		return isLookup
-	})
-	page := openDashboard(t, node)
-	page.waitForCount("#feed-list li", 3)
-	node.publishNumberedBodies(1)
-	page.waitForCount("#feed-list li", 4)
-	page.waitForText("#feed-state", "Live")
-}

@@ -220,3 +220,33 @@ func TestFeedShowsTheHistoryThatARestoreHasReplaced(t *testing.T) {
 		})
 	}
 }
+
+// A follower stays connected while the group gives up sequence 3, and its sequences only rise.
+func TestOpenPageFollowsARestoreOfTheGroup(t *testing.T) {
+	const floor = 1_799_566_894_750_001
+	node := startFakeNode(t)
+	node.publishNumberedBodies(3)
+	page := openDashboard(t, node)
+	page.waitForText(newestPreview, "body 3")
+	node.updateState(func() {
+		for index := range node.status.Senders {
+			sender := &node.status.Senders[index]
+			gap := client.Gap{Sender: sender.Member, FirstSequence: max(1, sender.DeliveredSequence), LastSequence: floor}
+			node.status.Gaps, sender.DeliveredSequence = append(node.status.Gaps, gap), floor
+		}
+	})
+	page.waitForText(newestPreview, "body 2")
+	page.waitForText("#delivery-tile .value", "2 ")
+	page.waitForText("#member-rows .number", "1,799,566,894,750,001")
+	page.waitForValue(`[...document.querySelectorAll("#member-rows .number")].every(cell => cell.scrollWidth <= cell.clientWidth)`, "true")
+}
+
+func TestFollowerNamesItsUpstreamAsTheCause(t *testing.T) {
+	node := startFakeNode(t)
+	node.status.Member = ""
+	page := openDashboard(t, node)
+	node.updateState(func() { node.status.Health = client.Health{HasStorage: true, CaughtUp: true} })
+	page.waitForText("#node-state", "No live upstream")
+	node.updateState(func() { node.status.Health.HasQuorum = true })
+	page.waitForText("#node-state", "Catching up")
+}

@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/chromedp/chromedp"
+	"github.com/chromedp/chromedp/kb"
 	"github.com/go-json-experiment/json"
 
 	"github.com/hillcrest-clearing/quorate/client"
@@ -107,4 +108,31 @@ func TestSearchForTheLatestOfEachKey(t *testing.T) {
 			t.Errorf("query is %q, expected %q", query, expected)
 		}
 	})
+}
+
+func TestEnterSearchesBothFormsOfAPaddedTopic(t *testing.T) {
+	node := startFakeNode(t)
+	node.publishNumberedBodies(1)
+	page := openDashboard(t, node)
+	page.clickElement("#show-search")
+	topics := chromedp.CSS("[name=topic]")
+	page.runActions(chromedp.SetValue(topics, "halt \nresume"), chromedp.SendKeys(topics, kb.Enter))
+	page.waitForText("#search-state", "1 result")
+	if actual, expected := node.getQueryCalls(), "limit=50&topic=halt+&topic=halt&topic=resume"; actual != expected {
+		t.Errorf("queries are %q, expected %q", actual, expected)
+	}
+}
+
+func TestCountAndLossPrecedeTheResults(t *testing.T) {
+	node := startFakeNode(t)
+	node.publishNumberedBodies(50)
+	result := &client.Page{Records: node.records, Completeness: client.Completeness{Lost: client.Sequences{"node-1": 9}}}
+	node.setInterceptor(func(response http.ResponseWriter, request *http.Request) bool {
+		return request.URL.Path == "/v1/bulletins" && json.MarshalWrite(response, result) == nil
+	})
+	page := openDashboard(t, node)
+	page.runSearch()
+	page.waitForText("#search-state", "At least 50 results")
+	page.waitForValue(`["#search-state", "#search-loss"].map(selector => document.querySelector(selector).getBoundingClientRect())
+		.every(box => box.height > 0 && box.bottom <= document.querySelector("#search-list").getBoundingClientRect().top)`, "true")
 }

@@ -2,11 +2,11 @@
 // The list of the newest bulletins. It follows the senders' sequences in the node's status,
 // so its requests, memory and rendering cost do not depend on the delivery rate.
 
-import { Problem } from "./api.js";
 import { createBulletinItem } from "./bulletin.js";
 import { getElement, updateNotice, updatePill } from "./dom.js";
 import { formatError } from "./format.js";
 import { BulletinLoader, loadNewestBulletins } from "./newest.js";
+import { Query } from "./search.js";
 import { listLastSequences } from "./senders.js";
 
 /** @import { Client } from "./api.js" */
@@ -16,6 +16,14 @@ const MAX_BULLETIN_COUNT = 100;
 /** The list is live only while the status that it reflects was requested at most this long ago. */
 const MAX_LIVE_AGE_MS = 5000;
 const RENDER_INTERVAL_MS = 250;
+
+/**
+ * @param {BulletinReference} reference
+ * @param {BulletinReference | undefined} other
+ */
+function isSameBulletin({ sender, sequence }, other) {
+  return sender === other?.sender && sequence === other.sequence;
+}
 
 export class Feed {
   #client;
@@ -28,16 +36,16 @@ export class Feed {
   #generation = 0;
   /** @type {Map<string, number>} The last sequences in the previous status, also during a pause. */
   #seenSequences = new Map();
+  /** The gaps and the read topics in the previous status, as JSON. They determine which sequences the list may have. */
+  #seenRestrictions = "";
   /** The value of Date.now() at the last tick. Unlike performance.now(), it advances while the computer sleeps. */
   #tickTime = Date.now();
   /** @type {BulletinLoader | undefined} The loader of the last update, if that failed. */
   #failedLoader;
-  /** True if the node has refused a skipped bulletin, which can be newer than the listed ones of other senders. */
+  /** True if the node lacks bulletins that it can still fetch, and that can be newer than the listed ones. */
   #lacksSkipped = false;
   /** The number of the oldest rows in which bulletins below a lost one may belong. */
   #uncertainRowCount = 0;
-  /** True once the node has refused a bulletin because of the token's read topics. */
-  #hasReadTopics = false;
   #isLoading = false;
   #isPaused = false;
   #isConnected = true;
@@ -88,6 +96,10 @@ export class Feed {
     // A node that has lost its data reports lower sequences.
     if ([...this.#seenSequences].some(([sender, sequence]) => (lastSequences.get(sender) ?? 0) < sequence)) this.#invalidateList();
     this.#seenSequences = lastSequences;
+    // A follower stays connected during a restore of the group, and its sequences only rise.
+    const restrictions = JSON.stringify([status.gaps, status.read_topics]);
+    if (restrictions !== this.#seenRestrictions) this.#invalidateList();
+    this.#seenRestrictions = restrictions;
     if (this.#isLoading || this.#isPaused) return;
     this.#isLoading = true;
     try {
@@ -114,44 +126,87 @@ export class Feed {
     const lastSequences = listLastSequences(status);
     const shownSequences = this.#shown ? listLastSequences(this.#shown.status) : new Map();
     const generation = this.#generation;
-    const isRestart = generation !== this.#shown?.generation || (this.#lacksSkipped && status.storage.unfetched_count === 0);
+    const hasFetchedAll = status.health.live && status.storage.unfetched_count === 0;
+    const isRestart = generation !== this.#shown?.generation || (this.#lacksSkipped && hasFetchedAll);
     const ranges = [...lastSequences].map(([sender, lastSequence]) => ({
       sender,
       firstSequence: 1 + (isRestart ? 0 : (shownSequences.get(sender) ?? 0)),
       lastSequence,
     }));
     const newRanges = ranges.filter((range) => range.firstSequence <= range.lastSequence);
-    const loader = (this.#failedLoader = new BulletinLoader(this.#client, status, this.#failedLoader));
-    const bulletins = await this.#loadBulletins(loader, newRanges, isRestart);
-    this.#failedLoader = undefined;
+    let applyUpdate;
+    if (isRestart || newRanges.length > 0) {
+      applyUpdate = await (status.read_topics ? this.#searchNewest(status, isRestart) : this.#loadRanges(status, newRanges, isRestart));
+    }
     if (this.#isPaused) return;
     const hadFocus = this.#list.contains(document.activeElement);
     if (isRestart) this.#list.replaceChildren();
-    const prependedCount = this.#mergeBulletins(bulletins);
+    applyUpdate?.();
     while (this.#list.childElementCount > MAX_BULLETIN_COUNT) this.#list.lastElementChild?.remove();
     if (hadFocus) this.#recoverFocus();
-    this.#lacksSkipped = loader.hasSkipped || (this.#lacksSkipped && !isRestart);
-    const remainingRowCount = isRestart ? 0 : Math.max(0, this.#uncertainRowCount - prependedCount);
-    this.#uncertainRowCount = loader.hasLost ? MAX_BULLETIN_COUNT : remainingRowCount;
     this.#shown = { status, requestTime, generation };
   }
 
   /**
-   * Returns the bulletins to add, newest first. A token with read topics cannot follow sequences, so it searches.
-   * @param {BulletinLoader} loader
+   * Returns a function that adds the newest bulletins of ranges to the list.
+   * @param {NodeStatus} status
    * @param {Parameters<typeof loadNewestBulletins>[1]} ranges
    * @param {boolean} isRestart
    */
-  async #loadBulletins(loader, ranges, isRestart) {
-    try {
-      if (!this.#hasReadTopics || ranges.length === 0) return await loadNewestBulletins(loader, ranges, MAX_BULLETIN_COUNT);
-    } catch (error) {
-      if (!(error instanceof Problem && error.status === 403)) throw error;
-      this.#hasReadTopics = true;
+  async #loadRanges(status, ranges, isRestart) {
+    const loader = (this.#failedLoader = new BulletinLoader(this.#client, status, this.#failedLoader));
+    const bulletins = await loadNewestBulletins(loader, ranges, MAX_BULLETIN_COUNT);
+    this.#failedLoader = undefined;
+    return () => {
+      const prependedCount = this.#mergeBulletins(bulletins);
+      this.#lacksSkipped = loader.hasSkipped || (this.#lacksSkipped && !isRestart);
+      const remainingRowCount = isRestart ? 0 : Math.max(0, this.#uncertainRowCount - prependedCount);
+      this.#uncertainRowCount = loader.hasLost ? MAX_BULLETIN_COUNT : remainingRowCount;
+    };
+  }
+
+  /**
+   * Returns a function that makes the list equal to the result of a search. A token with read topics cannot follow sequences.
+   * @param {NodeStatus} status
+   * @param {boolean} isRestart
+   */
+  async #searchNewest(status, isRestart) {
+    // allow_stale makes a node without a quorum answer at once.
+    const parameters = new URLSearchParams({ order: "time_desc", allow_stale: "true" });
+    const lastItem = isRestart ? null : this.#list.children.item(MAX_BULLETIN_COUNT - 1);
+    const oldest = lastItem && this.#bulletinByItem.get(lastItem);
+    if (oldest) parameters.set("from_time", oldest.interval.latest); // The node then reports no older gap.
+    const query = new Query(this.#client, parameters, MAX_BULLETIN_COUNT);
+    /** @type {Bulletin[]} */
+    const bulletins = [];
+    while (query.hasMore && bulletins.length < MAX_BULLETIN_COUNT) bulletins.push(...(await query.loadResults()));
+    return () => {
+      this.#replaceBulletins(bulletins);
+      this.#lacksSkipped = query.mayBePartial && (!query.hasLost || status.storage.unfetched_count > 0);
+      this.#uncertainRowCount = query.hasLost ? MAX_BULLETIN_COUNT : 0;
+    };
+  }
+
+  /**
+   * Keeps the items of those bulletins that are listed already. Both are in time order.
+   * @param {Bulletin[]} bulletins
+   */
+  #replaceBulletins(bulletins) {
+    /** @param {Element} item */
+    const findIndex = (item) => bulletins.findIndex((bulletin) => isSameBulletin(bulletin, this.#bulletinByItem.get(item)));
+    for (const item of [...this.#list.children].filter((item) => findIndex(item) < 0)) item.remove();
+    for (const [index, bulletin] of bulletins.entries()) {
+      const item = this.#list.children.item(index);
+      if (!item || findIndex(item) !== index) this.#insertBulletin(bulletin, item);
     }
-    const page = await this.#client.queryBulletins(new URLSearchParams({ order: "time_desc", limit: `${MAX_BULLETIN_COUNT}` }));
-    const shown = isRestart ? [] : [...this.#list.children].map((item) => this.#bulletinByItem.get(item));
-    return page.bulletins.filter(({ sender, sequence }) => !shown.some((other) => other?.sender === sender && other.sequence === sequence));
+  }
+
+  /**
+   * @param {Bulletin} bulletin
+   * @param {Element | null} nextItem
+   */
+  #insertBulletin(bulletin, nextItem) {
+    this.#bulletinByItem.set(this.#list.insertBefore(createBulletinItem(this.#client, bulletin), nextItem), bulletin);
   }
 
   /**
@@ -169,7 +224,7 @@ export class Feed {
         const shown = this.#bulletinByItem.get(nextItem);
         if (!shown || shown.interval.latest <= bulletin.interval.latest || remainingSenders.has(shown.sender)) break;
       }
-      this.#bulletinByItem.set(this.#list.insertBefore(createBulletinItem(this.#client, bulletin), nextItem), bulletin);
+      this.#insertBulletin(bulletin, nextItem);
       if (nextItem === firstItem) prependedCount++;
     }
     return prependedCount;

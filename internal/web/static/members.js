@@ -170,6 +170,8 @@ export class MemberTable {
     const spans = status.time_sources.map((source) => computeSpan(source, agreedHalfWidth));
     this.#plotRange = selectPlotRange(agreedHalfWidth, spans, this.#plotRange);
     this.#renderAxis(agreedHalfWidth);
+    const maxSequence = Math.max(0, ...status.senders.map((sender) => sender.delivered_sequence));
+    getElement("members").style.setProperty("--sequence-length", String(formatCount(maxSequence).length));
     const peersByName = new Map(status.peers.map((peer) => [peer.member, peer]));
     const misbehaviorByName = new Map(status.misbehavior.map(({ member, description }) => [member, description]));
     status.senders.forEach((sender, index) => {

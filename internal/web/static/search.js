@@ -13,7 +13,7 @@ import { listLastSequences } from "./senders.js";
 const PAGE_SIZE = 50;
 
 /** The state of one search. */
-class Query {
+export class Query {
   #client;
   #parameters;
   resultCount = 0;
@@ -34,9 +34,10 @@ class Query {
    * @param {Client} client
    * @param {URLSearchParams} filters
    */
-  constructor(client, filters) {
+  constructor(client, filters, pageSize = PAGE_SIZE) {
     this.#client = client;
-    this.#parameters = new URLSearchParams([["limit", String(PAGE_SIZE)], ...filters]);
+    this.#parameters = new URLSearchParams([["limit", String(pageSize)], ...filters]);
+    this.hasPaddedTopic = filters.getAll("topic").some((topic) => topic !== topic.trim());
   }
 
   /** Returns the next results. There are none only at the end, although the node may return an empty page earlier. */
@@ -52,7 +53,7 @@ class Query {
       if (page.next_page_token) this.#parameters.set("page_token", page.next_page_token);
       else this.#parameters.delete("page_token");
       if (page.bulletins.length > 0) return page.bulletins;
-      // Spaces around an ID, a key or a topic are valid, but are more likely a result of copying.
+      // Spaces around an ID, a key or a topic prefix are valid, but are more likely a result of copying.
       if (!this.hasMore && this.resultCount === 0 && trimParameters(this.#parameters)) this.hasMore = this.isTrimmed = true;
     }
     return [];
@@ -78,6 +79,15 @@ function describeCount({ resultCount, hasMore, mayBePartial }) {
   return hasMore ? `${count} so far` : mayBePartial ? `At least ${count}` : count;
 }
 
+/** @param {Query} query */
+function describeScope({ mayBePartial, completeThrough, hasPaddedTopic, isTrimmed }) {
+  return [
+    !mayBePartial && `Complete through ${completeThrough.slice(0, 19).replace("T", " ")} UTC.`,
+    hasPaddedTopic && "Topics match with or without the spaces around them.",
+    isTrimmed && "Spaces around the topic prefix, the key and the ID were ignored.",
+  ].filter(Boolean).join(" ");
+}
+
 export class Search {
   #client;
   #list = getElement("search-list");
@@ -85,6 +95,7 @@ export class Search {
   #scope = getElement("search-scope");
   #error = getElement("search-error");
   #warning = getElement("search-warning");
+  #loss = getElement("search-loss");
   #moreButton = getElement("load-more");
   /** @type {Query | undefined} */
   #query;
@@ -96,6 +107,11 @@ export class Search {
     form.onsubmit = (event) => {
       event.preventDefault();
       this.#startQuery(form);
+    };
+    getElement("search-topics").onkeydown = (event) => {
+      if (event.key !== "Enter" || event.shiftKey || event.isComposing) return;
+      event.preventDefault();
+      form.requestSubmit();
     };
     this.#moreButton.onclick = () => {
       // A disabled or hidden button would lose the focus.
@@ -115,7 +131,7 @@ export class Search {
   #startQuery(form) {
     if (this.#query) this.#query.isCanceled = true;
     for (const element of [this.#list, this.#state, this.#scope]) element.replaceChildren();
-    this.#moreButton.hidden = this.#warning.hidden = true;
+    this.#moreButton.hidden = this.#warning.hidden = this.#loss.hidden = true;
     try {
       this.#query = new Query(this.#client, readParameters(form));
       void this.#loadResults(this.#query).then(() => this.#revealOutcome());
@@ -150,8 +166,7 @@ export class Search {
     this.#moreButton.hidden = !query.hasMore;
     this.#warning.hidden = !query.mayBePartial || (query.hasLost && !query.allowsStale);
     setText(this.#state, describeCount(query));
-    const cause = query.hasLost ? "The group may have lost matching bulletins at a restore from backups." : "";
-    const completeness = query.mayBePartial ? cause : `Complete through ${query.completeThrough.slice(0, 19).replace("T", " ")} UTC.`;
-    setText(this.#scope, `${completeness}${query.isTrimmed ? " Spaces around the topics, the key and the ID were ignored." : ""}`);
+    this.#loss.hidden = !query.hasLost;
+    setText(this.#scope, describeScope(query));
   }
 }

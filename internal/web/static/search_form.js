@@ -30,7 +30,8 @@ export function readParameters(form) {
   for (const name of ["sender", "topic_prefix", "key", "id", "order", "latest_per_key"]) {
     if (fields.get(name)) parameters.set(name, String(fields.get(name)));
   }
-  for (const topic of String(fields.get("topic")).split(/\r?\n/)) {
+  // Spaces around a topic are valid, but are more likely a result of copying.
+  for (const topic of new Set(String(fields.get("topic")).split(/\r?\n/).flatMap((line) => [line, line.trim()]))) {
     if (topic) parameters.append("topic", topic);
   }
   const [ref, asOfText, fromText, toText] = ["ref", "as_of", "from_time", "to_time"].map((name) => String(fields.get(name)).trim());
@@ -50,11 +51,11 @@ export function readParameters(form) {
 
 /**
  * Removes the white space around the values of parameters, and reports whether there was any.
- * A value of only white space stays, since a search without it would match everything.
+ * A value of only white space stays, since a search without it would match everything. Topics have both forms already.
  * @param {URLSearchParams} parameters
  */
 export function trimParameters(parameters) {
-  const padded = [...parameters].filter(([, value]) => value !== value.trim() && value.trim() !== "");
+  const padded = [...parameters].filter(([name, value]) => name !== "topic" && value !== value.trim() && value.trim() !== "");
   for (const [name, value] of padded) {
     parameters.delete(name, value);
     parameters.append(name, value.trim());

@@ -1,9 +1,9 @@
 // @ts-check
 // The masthead, the four summary tiles and the list of problems.
 
-import { createElement, getElement, setText, updateChildren, updatePill } from "./dom.js";
+import { createElement, getElement, setText, updateChildren, updateNotice, updatePill } from "./dom.js";
 import { formatCount, formatInterval } from "./format.js";
-import { listLastSequences } from "./senders.js";
+import { countDeliveredBulletins } from "./senders.js";
 
 /** @import { Indicator } from "./dom.js" */
 /** @typedef {Indicator & {unit?: string, detail: string}} Tile */
@@ -20,13 +20,15 @@ const IDLE_STATES_BY_CODE = {
 };
 
 /**
- * @param {NodeStatus["health"]} health
+ * @param {NodeStatus} status
  * @returns {Indicator}
  */
-function describeHealth(health) {
+function describeHealth({ member, health }) {
   if (health.ready) return { text: "Ready", tone: "good" };
   if (!health.has_storage) return { text: "Storage unavailable", tone: "error" };
-  if (!health.has_quorum) return { text: "No quorum", tone: "error" };
+  // A follower sees the quorum only through its upstreams, and has no trusted time.
+  if (!health.has_quorum) return { text: member ? "No quorum" : "No live upstream", tone: "error" };
+  if (!member) return { text: "Catching up", tone: "warning" };
   if (!health.has_time) return { text: "No trusted time", tone: "error" };
   return { text: health.caught_up ? "Not ready" : "Catching up", tone: "warning" };
 }
@@ -96,11 +98,13 @@ export class Summary {
     for (const id of ["time-tile", "margin-tile", "quorum-tile", "members"]) getElement(id).hidden = !status.member || Boolean(idleState);
     setText(getElement("roster-digest"), `roster ${status.roster_digest.slice(0, 16)}`);
     getElement("roster-digest").title = status.roster_digest;
-    updatePill(getElement("node-state"), idleState ?? describeHealth({ ...status.health, has_time: status.health.has_time || !status.member }));
+    updatePill(getElement("node-state"), idleState ?? describeHealth(status));
     renderTile("time-tile", describeTime(status));
     renderTile("margin-tile", describeMargin(status));
     renderTile("quorum-tile", describeQuorum(status));
     renderTile("delivery-tile", this.#describeDeliveries(status));
+    const prefixes = status.read_topics?.map((prefix) => `“${prefix}”`).join(" or ");
+    updateNotice(getElement("read-limit"), prefixes ? `Your token reads only topics that start with ${prefixes}. Newest and Search omit all others.` : "");
     updateChildren(getElement("problems"), status.problems.map(createProblemNotice));
   }
 
@@ -109,7 +113,7 @@ export class Summary {
    * @returns {Tile}
    */
   #describeDeliveries(status) {
-    const deliveredCount = [...listLastSequences(status).values()].reduce((sum, sequence) => sum + sequence, 0);
+    const deliveredCount = countDeliveredBulletins(status);
     const milliseconds = performance.now();
     const [oldest] = this.#samples;
     this.#samples = [...this.#samples, { milliseconds, deliveredCount }].slice(-RATE_SAMPLE_COUNT);
