@@ -19,7 +19,7 @@ Other directories keep the old rule: their peers have the links, and a hole woul
 ## K301: a head file is no copy
 
 Three halts that the only backup served from `head-N` became 410. The list of missing links now ends below a head file's link, and the fetch takes that file above a declared loss.
-The objection in [K60](bug-K60-history-stored-out-of-order.md) dates from before chains could cross holes. Preferring the file to every failed fetch was tried, and changed what `TestLinkThatNoPeerSuppliesDelaysNoOtherSender` covers.
+The objection in [K60](bug-K60-stored-order-is-kept.md) dates from before chains could cross holes. Preferring the file to every failed fetch was tried, and changed what `TestLinkThatNoPeerSuppliesDelaysNoOtherSender` covers.
 
 **Cost.** One read of a head file for each incomplete sender, in each status of a recovery. **Test.** `TestHeadFileIsACopyOfItsLink`.
 

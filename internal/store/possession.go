@@ -113,19 +113,26 @@ func (s *Store) ListDamagedLinks(maxCount int) (missing []evidence.Loss) {
 	return missing
 }
 
-// ListUnsuppliedLinks returns the links of ListDamagedLinks by sender, in ascending order.
+// ListUnsuppliedLinks returns the links of ListDamagedLinks that are not declared lost, by sender and in ascending order.
 // A hole that ends at the head includes the next height, since that link may have the head's certificate.
 func (s *Store) ListUnsuppliedLinks() map[int][]Hole {
-	holes := map[int][]Hole{}
+	var unsupplied holeSet
 	for _, hole := range s.ListDamage() {
 		if loss, isKnown := s.describeHole(hole); isKnown {
 			if loss.LastHeight == s.GetHead(hole.Sender).Height {
 				loss.LastHeight++
 			}
-			holes[hole.Sender] = append(holes[hole.Sender], Hole{hole.Sender, loss.After.Height + 1, loss.LastHeight})
+			unsupplied = unsupplied.addHole(Hole{hole.Sender, loss.After.Height + 1, loss.LastHeight})
 		}
 	}
-	return holes
+	for _, lost := range s.getLosses().holes {
+		unsupplied = unsupplied.removeHole(lost)
+	}
+	bySender := map[int][]Hole{}
+	for _, hole := range unsupplied {
+		bySender[hole.Sender] = append(bySender[hole.Sender], hole)
+	}
+	return bySender
 }
 
 // IsRebuilding reports whether an index is being rebuilt. Until that ends, the store cannot tell which links it lacks.
