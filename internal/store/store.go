@@ -145,6 +145,7 @@ func openStore(options Options, tuning tuning) (*Store, error) {
 		directory:          directory{fs: cmp.Or(options.FS, disk.OS), path: options.Directory},
 		logger:             cmp.Or(options.Logger, slog.New(slog.DiscardHandler)),
 		compactionRequests: make(chan struct{}, 1),
+		isCopy:             options.IsCopy,
 		retention:          retentionState{Retention: options.Retention}, omitsOlderLinks: options.OmitsOlderLinks, parent: options.parent,
 	}}
 	s.prepareWrites = options.PrepareWrites
