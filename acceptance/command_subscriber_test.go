@@ -36,7 +36,10 @@ func (s *commandSubscriber) String() string {
 // followNodes runs the command against nodes for a few seconds.
 func (s *commandSubscriber) followNodes(ctx context.Context, t *testing.T, h *history, nodes ...*node) {
 	t.Helper()
-	arguments := []string{"subscribe", "--json", "--allow-loss", "--cursor-file", s.cursorPath, "--topic", s.topic}
+	arguments := []string{"subscribe", "--json", "--allow-loss", "--cursor-file", s.cursorPath}
+	if s.topic != "" {
+		arguments = append(arguments, "--topic", s.topic)
+	}
 	if s.rosterPath != "" {
 		arguments = append(arguments, "--roster", s.rosterPath)
 	}

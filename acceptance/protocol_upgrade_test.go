@@ -147,8 +147,8 @@ func TestStagedUpgradeUnderLoad(t *testing.T) {
 	waitUntil(t, "apply counts neither file", func() bool {
 		exitCode, _, stderr := captureCommand(t, first.addConnectionFlags("upgrade", "apply")...)
 		checkEqual(t, "exit code of apply", exitCode, 1)
-		return strings.Contains(stderr,
-			fmt.Sprintf("4 voting members have staged a usable binary of protocol %d, expected at least 6", protocol))
+		return strings.Contains(stderr, fmt.Sprintf(
+			"4 voting members with a working time source have staged a usable binary of protocol %d, expected at least 6", protocol))
 	})
 	first.waitForUpgradeStates(t, "staged", "staged", "staged", "staged", "unusable", "not_staged", "not_staged")
 	changed.waitForProblem(t, "staged_binary_unusable")
