@@ -130,11 +130,19 @@ func checkSavedRecords(t *testing.T, name string, actual, saved []record) {
 	checkEqual(t, name, actual, saved)
 }
 
-func checkSavedStream(t *testing.T, n *node, saved savedStream) {
+// checkSavedStream resumes from each cursor of saved. An empty sender selects all.
+func checkSavedStream(t *testing.T, n *node, saved savedStream, sender string) {
 	t.Helper()
 	for index, cursor := range saved.Cursors {
-		expected := saved.Records[index*fixtureCursorStride+1:]
-		records, _ := n.openStream(t, "cursor="+cursor).readRecords(t, len(expected))
+		expected, query := saved.Records[index*fixtureCursorStride+1:], "cursor="+cursor
+		if sender != "" {
+			expected = slices.DeleteFunc(slices.Clone(expected), func(r record) bool { return r.Sender != sender })
+			query += "&sender=" + sender
+		}
+		if len(expected) == 0 {
+			continue
+		}
+		records, _ := n.openStream(t, query).readRecords(t, len(expected))
 		checkSavedRecords(t, fmt.Sprint(n.name, " records after cursor ", index), records, expected)
 	}
 }
@@ -160,7 +168,10 @@ func TestPreviousEpochsAreServedWithoutPeers(t *testing.T) {
 			startNodes(t, n)
 			n.waitForRecords(t, fixture.Records...)
 			checkProofs(t, c, n, fixture.Records)
-			checkSavedStream(t, n, saved)
+			// A stream of all senders waits for a quorum, since the upgrade may have interrupted a catch-up.
+			for _, sender := range c.nodes {
+				checkSavedStream(t, n, saved, sender.name)
+			}
 			terminateNode(t, n)
 		}
 	})
@@ -174,7 +185,7 @@ func TestGroupContinuesFromPreviousEpochs(t *testing.T) {
 		waitUntilReady(t, c.nodes...)
 		waitForFetchedHistory(t, c.nodes[2])
 		for name, saved := range streams {
-			checkSavedStream(t, c.getNode(name), saved)
+			checkSavedStream(t, c.getNode(name), saved, "")
 			checkSavedSubscriber(t, c.getNode(name), fixture.Subscribers[name])
 		}
 		records := checkUpgradedGroup(t, c, fixture)

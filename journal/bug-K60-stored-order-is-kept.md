@@ -36,6 +36,7 @@ After an upgrade it waits for the same below `unsortedEnd`.
 At first the node served its disk in both, which put the correction before its halt. But a node without a quorum may delay, so the stream now waits for the first catch-up.
 **That costs** the first nodes of an upgrade from three phases their streams of all senders' older bulletins, until a quorum has followed. Streams of one sender, records, proofs, and searches and exports with `allow_stale` still read the disk.
 `TestStreamWaitsForTheCatchUpAfterAnUpgrade` required that such a stream is served without a quorum, and now requires that it waits.
+`TestPreviousEpochsAreServedWithoutPeers` now resumes each saved cursor for each sender, and `TestGroupContinuesFromPreviousEpochs` still does so for all.
 
 | Option | Why not |
 | --- | --- |
