@@ -41,6 +41,11 @@ var alwaysActingBehaviors = []string{"silent", "silent-relay", "churn-relays", "
 // hidingBehaviors need their scenarios' full times.
 var hidingBehaviors = []string{"hide-by-opening", "hide-by-stamps", "hide-confirmation", "late-release"}
 
+// recoveryBehaviors act only during the catch-ups, closings and restores of their scenarios.
+var recoveryBehaviors = []string{
+	"false-offers", "late-offers", "false-comparisons", "busy-locks", "large-locks", "false-losses", "oversized-losses", "replay-losses",
+}
+
 func TestBehaviorThatNeverActsFailsTheRun(t *testing.T) {
 	arguments := []string{"run", "--nodes=4", "--rate=20", "--duration=1s", "--behavior=drop-forwards", "--json"}
 	violations := startHarness(t, arguments...).waitForExit(t, 1).parseResult(t).Violations
@@ -71,11 +76,28 @@ func TestByzantineScenariosPass(t *testing.T) {
 	var runs errgroup.Group
 	runs.SetLimit(concurrentRunCount)
 	for _, name := range append(byzantine.ListBehaviors(), "restore", "kill-all", "first-start", "first-start-silent") {
-		if slices.Contains(hidingBehaviors, name) {
+		if slices.Contains(hidingBehaviors, name) || slices.Contains(recoveryBehaviors, name) {
 			continue
 		}
 		runs.Go(func() error {
 			t.Run(name, func(t *testing.T) { runChangedScenario(t, "byzantine-"+name, shrinkScenario) })
+			return nil
+		})
+	}
+	_ = runs.Wait() // The subtests report their own failures.
+}
+
+// A behavior that never acts fails its run.
+func TestLiarsInRecoveriesActAndKeepThePromises(t *testing.T) {
+	var runs errgroup.Group
+	runs.SetLimit(concurrentRunCount)
+	for _, name := range recoveryBehaviors {
+		runs.Go(func() error {
+			t.Run(name, func(t *testing.T) {
+				runChangedScenario(t, "byzantine-"+name, func(plan *scenario.Scenario) {
+					plan.Nodes, plan.Rate, plan.Expect = 4, 20, scenario.Expectations{Outages: []scenario.Window{{}}}
+				})
+			})
 			return nil
 		})
 	}

@@ -12,6 +12,9 @@ import (
 var injectedErrors = map[scenario.Action]syscall.Errno{
 	scenario.FailSync: syscall.EIO,
 	scenario.FillDisk: syscall.ENOSPC,
+
+	scenario.FailArchive:    syscall.EIO,
+	scenario.UnmountArchive: syscall.ENOENT,
 }
 
 // trackDiskFault starts to watch for the error of event, if it has one.

@@ -7,6 +7,9 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/hillcrest-clearing/quorate/internal/localcluster"
 	"github.com/hillcrest-clearing/quorate/internal/testkit/harness/datadir"
@@ -22,6 +25,24 @@ type groupRestores struct {
 	isPending bool
 	// arguments name the members that the pending restore leaves out.
 	arguments []string
+	// readers fill records, which maps each restoredDisk to its history.Deliveries.
+	readers errgroup.Group
+	records sync.Map
+}
+
+// restoredDisk identifies the disks of a member after the restore at an index of groupRestores.list.
+type restoredDisk struct{ restore, member int }
+
+// listRestores returns the restores with the Records of their backups.
+func (g *groupRestores) listRestores() ([]history.GroupRestore, error) {
+	err := g.readers.Wait()
+	for restoreIndex, restore := range g.list {
+		for index, backup := range restore.Backups {
+			records, _ := g.records.Load(restoredDisk{restoreIndex, backup.Member})
+			restore.Backups[index].Records, _ = records.(history.Deliveries)
+		}
+	}
+	return g.list, err
 }
 
 // discountBackups stops requiring the records in the backups of members, if their fault can precede the transfer to the others.
@@ -117,5 +138,30 @@ func (m *member) restoreBackup(event *scenario.Event) error {
 	if err == nil && (event.MarksOrigin || event.Action == scenario.RestoreGroup) {
 		err = os.WriteFile(filepath.Join(dataDirectory, "ORIGIN"), []byte("restored\n"), 0o600)
 	}
+	if err == nil && event.Action == scenario.RestoreGroup && !m.isByzantine.Load() {
+		err = m.startReadingDisks()
+	}
+	return err
+}
+
+// startReadingDisks copies the restored directories, and lists their records in the background, so that no event waits for that.
+func (m *member) startReadingDisks() error {
+	r, name := m.runner, localcluster.FormatMemberName(m.index)
+	key := restoredDisk{restore: len(r.restores.list) - 1, member: m.index}
+	directory := m.getPath(fmt.Sprint("restored-", key.restore))
+	dataCopy, archiveCopy := filepath.Join(directory, dataDirectoryName), filepath.Join(directory, "archive")
+	err := errors.Join(os.MkdirAll(archiveCopy, 0o700), datadir.Copy(dataCopy, m.getPath(dataDirectoryName)))
+	if archive := m.getArchivePath(); archive != "" && err == nil {
+		err = datadir.Copy(archiveCopy, archive)
+	}
+	r.restores.readers.Go(func() error {
+		stored, storeErr := r.session.ListStoredRecords(dataCopy, name)
+		archived, archiveErr := r.session.ListArchivedRecords(archiveCopy)
+		r.restores.records.Store(key, slices.Concat(stored, archived))
+		if err := errors.Join(storeErr, archiveErr); err != nil {
+			return fmt.Errorf("list the records in %s: %w", directory, err)
+		}
+		return os.RemoveAll(directory)
+	})
 	return err
 }

@@ -43,6 +43,8 @@ func (m *member) announceEvent(event *scenario.Event) {
 		m.setCondition(history.DiskDamaged, true)
 	case event.Action == scenario.Source && event.IsSourceFaulty():
 		m.setCondition(history.SourceFaulty, true)
+	case event.Action == scenario.FailArchive || event.Action == scenario.UnmountArchive:
+		m.setCondition(history.ArchiveUnavailable, true)
 	case event.Action == scenario.Freeze:
 		m.hasCounterFault = true
 		m.setCondition(history.Frozen, true)
@@ -189,6 +191,11 @@ func (m *member) convertFaults(faults scenario.Faults) faultnode.Faults {
 		IsCounterFrozen: faults.Has(scenario.Freeze), IsDiskFull: faults.Has(scenario.FillDisk),
 		IsSyncStalled: faults.Has(scenario.StallSync), Role: m.getRole(),
 	}
+	for _, action := range []scenario.Action{scenario.FailArchive, scenario.UnmountArchive} {
+		if faults.Has(action) {
+			injected.Archive = faultnode.DirectoryFault{Path: m.getArchivePath(), Errno: injectedErrors[action]}
+		}
+	}
 	if event := faults[scenario.Counter]; event != nil {
 		injected.CounterDriftPPM = event.DriftPPM
 	}
@@ -264,6 +271,7 @@ func (m *member) startRecovery() {
 				m.setCondition(history.Backfilling, m.lacksHistory)
 				for _, condition := range []history.Condition{
 					history.Recovering, history.DiskReplaced, history.CounterFaulty, history.Frozen, history.StartedReadOnly,
+					history.ArchiveUnavailable,
 				} {
 					m.setCondition(condition, false)
 				}

@@ -130,7 +130,7 @@ func requireSameRelease(binary string) error {
 // hasHostFaults reports whether the scenario injects faults into the nodes' counters or file systems.
 func (r *runner) hasHostFaults() bool {
 	return r.plan.HasAction(scenario.PowerLoss, scenario.Freeze, scenario.Counter, scenario.FillDisk, scenario.FailSync,
-		scenario.StallSync, scenario.SlowSync)
+		scenario.StallSync, scenario.SlowSync, scenario.FailArchive, scenario.UnmountArchive)
 }
 
 // hasControlChannel reports whether the scenario injects faults inside the node processes. Any member may turn Byzantine.
@@ -281,7 +281,11 @@ func (r *runner) finishRun(ctx context.Context) error {
 		return !m.hasFailedToPublish
 	})
 	cutoff := r.clock.GetNow().Start
-	r.recorder.Record(func(h *history.History) { h.Cutoff, h.GroupRestores = cutoff, r.restores.list })
+	restores, err := r.restores.listRestores()
+	if err != nil {
+		return err
+	}
+	r.recorder.Record(func(h *history.History) { h.Cutoff, h.GroupRestores = cutoff, restores })
 	r.runFinalStep(ctx, "stream every confirmed record", func(ctx context.Context, m *member) bool {
 		return m.hasFailedToPublish || m.finishStreaming(ctx)
 	})

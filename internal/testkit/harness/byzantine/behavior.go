@@ -84,6 +84,15 @@ var behaviors = map[string][]tactic{
 	"silent-proposer": {withholdProposals},
 	"split-closing":   {splitClosing},
 	"stolen-key":      {splitClosing, useRetiredKey},
+
+	"false-offers":      {offerHiddenLinks},
+	"late-offers":       {offerLinksLate},
+	"false-comparisons": {pushConfirmations, contradictComparisons},
+	"busy-locks":        {revealLocksSlowly},
+	"large-locks":       {revealLargeLocks},
+	"false-losses":      {falsifyLosses},
+	"oversized-losses":  {sendOversizedReport},
+	"replay-losses":     {replayLossStatements},
 }
 
 // ListBehaviors returns the names of all behaviors, sorted.

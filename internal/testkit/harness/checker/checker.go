@@ -83,6 +83,8 @@ type checker struct {
 	attempts    map[bulletinKey][]*history.Publish
 	// earlier holds the checkers of the earlier generations.
 	earlier []*checker
+	// firstHashes is shared by all generations.
+	firstHashes map[recordKey]history.Hash
 }
 
 type deliveredRecord struct {
@@ -102,10 +104,12 @@ func Check(run *history.History, outages history.Spans) Violations {
 		c.violations.Addf(Coverage, "the history ends before the load does")
 	}
 	var generations []*checker
+	firstHashes := map[recordKey]history.Hash{}
 	for index := range len(run.GroupRestores) + 1 {
 		generation := &checker{
 			History: run.SelectGeneration(index), conditions: c.conditions, violations: c.violations, earlier: generations,
 			delivered: make([][]deliveredRecord, run.Setup.MemberCount), issuedHeads: make([]uint64, run.Setup.MemberCount),
+			firstHashes: firstHashes,
 		}
 		generation.checkGeneration(outages)
 		generations = append(generations, generation)

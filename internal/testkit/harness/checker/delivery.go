@@ -54,11 +54,7 @@ func (c *checker) checkStreams() []subscription {
 // checkCopy compares a record that member served with the first streamed copy. It returns false if there is none.
 func (c *checker) checkCopy(member, sender int, sequence uint64, hash history.Hash, at time.Duration) bool {
 	c.issuedHeads[sender] = max(c.issuedHeads[sender], sequence)
-	for _, earlier := range c.earlier {
-		if record := earlier.findDelivered(sender, sequence); record != nil && record.hash != hash {
-			c.failf(Agreement, member, at, "%s differs from the copy before the restore of the group", formatRecordName(sender, sequence))
-		}
-	}
+	c.checkUniqueness(member, sender, sequence, hash, at)
 	record := c.findDelivered(sender, sequence)
 	if record == nil {
 		return false
@@ -69,6 +65,18 @@ func (c *checker) checkCopy(member, sender int, sequence uint64, hash history.Ha
 	}
 	record.firstSeen = min(record.firstSeen, at)
 	return true
+}
+
+// checkUniqueness compares a record with the first copy in any stream, response or backup, of any generation.
+func (c *checker) checkUniqueness(member, sender int, sequence uint64, hash history.Hash, at time.Duration) {
+	if len(c.GroupRestores) == 0 {
+		return // The streams have every record, so checkCopy suffices.
+	}
+	if first, exists := c.firstHashes[recordKey{sender, sequence}]; !exists {
+		c.firstHashes[recordKey{sender, sequence}] = hash
+	} else if first != hash {
+		c.failf(Recovery, member, at, "%s differs from an earlier stream, response or backup", formatRecordName(sender, sequence))
+	}
 }
 
 // checkTotality requires that each honest member's last subscription has every record
@@ -147,7 +155,8 @@ func (c *checker) isReadExcused(read history.Read) bool {
 	isSkipped := slices.ContainsFunc(c.conditions[read.Member][history.Backfilling], func(backfill timeline.Span) bool {
 		return backfill.Overlaps(read.Span) && record != nil && record.firstSeen < backfill.Start
 	})
-	isLost := isSkipped || c.conditions.HasAny(read.Member, read.Span, history.DiskReplaced, history.StartedReadOnly)
+	isLost := isSkipped ||
+		c.conditions.HasAny(read.Member, read.Span, history.DiskReplaced, history.StartedReadOnly, history.ArchiveUnavailable)
 	return isLost && read.StatusCode == http.StatusServiceUnavailable
 }
 

@@ -101,18 +101,37 @@ func (c *checker) checkPeriodsOfLostRecord(record *deliveredRecord) {
 // A gap that an earlier restore has declared may be final.
 func (c *checker) checkBackup(backup history.Backup) {
 	hasWholeStreams := c.getGeneration() == len(c.GroupRestores) && len(c.Stalls) == 0
-	generations := c.earlier[c.GetGeneration(backup.At):]
+	restoredAt, backupGeneration := c.GroupRestores[c.getGeneration()-1].At, c.GetGeneration(backup.At)
+	requireRecord := func(sender int, sequence uint64, wasLost bool) {
+		if (hasWholeStreams || sequence < c.getHead(sender)) && !wasLost && c.findDelivered(sender, sequence) == nil {
+			c.violations.Addf(Recovery, "the restore at %.3fs lost %s, which the backup or the archive of %s has",
+				(restoredAt - c.Setup.LoadStart).Seconds(), formatRecordName(sender, sequence),
+				localcluster.FormatMemberName(backup.Member))
+		}
+	}
 	for sender, head := range backup.Heads {
-		for _, record := range generations[0].delivered[sender] {
-			isDue := record.sequence <= head && (hasWholeStreams || record.sequence < c.getHead(sender))
-			wasLost := slices.ContainsFunc(generations, func(earlier *checker) bool { return earlier.isInGap(sender, record.sequence) })
-			if isDue && !wasLost && c.findDelivered(sender, record.sequence) == nil {
-				c.violations.Addf(Recovery, "the restore at %.3fs lost %s, which the backup of %s has",
-					(c.GroupRestores[c.getGeneration()-1].At - c.Setup.LoadStart).Seconds(),
-					formatRecordName(sender, record.sequence), localcluster.FormatMemberName(backup.Member))
+		for _, record := range c.earlier[backupGeneration].delivered[sender] {
+			if record.sequence <= head {
+				requireRecord(sender, record.sequence, slices.ContainsFunc(c.earlier[backupGeneration:], func(earlier *checker) bool {
+					return earlier.isInGap(sender, record.sequence)
+				}))
 			}
 		}
 	}
+	for _, record := range backup.Records {
+		c.checkUniqueness(backup.Member, int(record.Sender), record.Sequence, record.RecordHash, restoredAt)
+		requireRecord(int(record.Sender), record.Sequence, c.wasDeclaredLost(int(record.Sender), record.Sequence))
+	}
+}
+
+// wasDeclaredLost reports whether the last earlier generation whose streams have reached sequence has skipped it.
+func (c *checker) wasDeclaredLost(sender int, sequence uint64) bool {
+	for _, earlier := range slices.Backward(c.earlier) {
+		if sequence <= earlier.getHead(sender) {
+			return earlier.isInGap(sender, sequence)
+		}
+	}
+	return false
 }
 
 // isInGap reports whether the streams of the generation have skipped sequence.

@@ -49,6 +49,18 @@ func TestRestoreOfTheGroup(t *testing.T) {
 	runCases(t, []testCase{
 		{"record beyond the backups lost", "", loseSecondRecord},
 		{"record in a backup lost", checker.Recovery, restoreAndPublish(0, 5, sequenceFloor)},
+		{"record in an archive file lost", checker.Recovery, func(r *run) {
+			loseSecondRecord(r)
+			r.GroupRestores[0].Backups[0].Records = history.Deliveries{{Sequence: 2, RecordHash: 102}}
+		}},
+		{"record in an archive file kept", "", func(r *run) {
+			restoreAndPublish(2, 5, sequenceFloor)(r)
+			r.GroupRestores[0].Backups[0].Records = history.Deliveries{{Sequence: 2, RecordHash: 102}}
+		}},
+		{"sequence with another record in a backup", checker.Recovery, func(r *run) {
+			restoreAndPublish(2, 5, sequenceFloor)(r)
+			r.GroupRestores[0].Backups[0].Records = history.Deliveries{{Sequence: 2, RecordHash: 999}}
+		}},
 		{"lost id published again", "", restoreAndPublish(1, 2, sequenceFloor)},
 		{"lost id found on an outdated disk, and published again", checker.Idempotency, func(r *run) {
 			restoreAndPublish(1, 2, sequenceFloor)(r)

@@ -3,11 +3,13 @@ package datadir
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
 	"math/rand/v2"
 	"os"
+	"os/exec"
 	"path"
 	"path/filepath"
 	"slices"
@@ -15,13 +17,14 @@ import (
 	"syscall"
 )
 
-// Copy replaces destination with a copy of source.
+// Copy replaces destination with a copy of source. The copy is sparse, since most of a data directory can be preallocated zeros.
 func Copy(destination, source string) error {
 	if err := os.RemoveAll(destination); err != nil {
 		return err
 	}
-	if err := os.CopyFS(destination, os.DirFS(source)); err != nil {
-		return fmt.Errorf("copy %s to %s: %w", source, destination, err)
+	if output, err := exec.Command("cp", "--recursive", "--sparse=always", source, destination).CombinedOutput(); err != nil {
+		_, statErr := os.Stat(source)
+		return fmt.Errorf("copy %s to %s: %w: %s", source, destination, cmp.Or(statErr, err), output)
 	}
 	return nil
 }

@@ -22,6 +22,16 @@ var operations = map[string]func(*episode){
 	"replace_member": replaceMember,
 	"restore_group":  restoreGroup,
 	"upgrade":        upgradeProtocol,
+
+	"restore_old_backups": restoreOldBackups,
+	"liars_in_closing": func(e *episode) {
+		drawItem(e, replaceKey, upgradeProtocol)(e)
+		e.addLiars(-startWindow, "busy-locks", "large-locks")
+	},
+	"liars_in_restore": func(e *episode) {
+		restoreOldBackups(e)
+		e.addLiars(0, "false-losses", "false-losses", "oversized-losses", "replay-losses", "false-offers")
+	},
 }
 
 // faults overlap freely.
@@ -33,6 +43,10 @@ var faults = map[string]func(*episode){
 	"fill_disk":  newUnboundedFault(scenario.FillDisk),
 	"fail_sync":  newUnboundedFault(scenario.FailSync),
 	"stall_sync": newUnboundedFault(scenario.StallSync),
+
+	"fail_archive":    newUnboundedFault(scenario.FailArchive),
+	"unmount_archive": newUnboundedFault(scenario.UnmountArchive),
+
 	"partition": func(e *episode) {
 		e.addUnboundedFault(scenario.Event{Action: scenario.Partition, Direction: drawItem(e, "", "", "inbound", "outbound")})
 	},
@@ -44,6 +58,11 @@ var faults = map[string]func(*episode){
 			Action: scenario.Byzantine, Behavior: drawItem(e, byzantine.ListBehaviors()...),
 			For: scenario.Duration{Duration: 2 * time.Second},
 		})
+	},
+	"liars_in_catch_up": func(e *episode) {
+		e.addLiars(0, "false-offers", "late-offers", "false-comparisons")
+		honest, at := e.members[len(e.faulty):], startWindow/2+e.drawDuration(startWindow/2)
+		e.addFault(at, drawItem(e, honest, e.drawSubset(honest)), scenario.Event{Action: scenario.Kill})
 	},
 	"wipe":        func(e *episode) { e.addBoundedFault(scenario.Event{Action: scenario.Wipe}) },
 	"damage_file": func(e *episode) { e.addBoundedFault(scenario.Event{Action: scenario.DamageFile}) },
@@ -64,6 +83,14 @@ var faults = map[string]func(*episode){
 		e.addBoundedFault(scenario.Event{Action: scenario.Counter, DriftPPM: drawItem(e, -1.0, 1) * drawItem(e, 500.0, 5000, 40_000)})
 	},
 	"freeze": func(e *episode) { e.addBoundedFault(scenario.Event{Action: scenario.Freeze}) },
+}
+
+// addLiars gives all faulty members one of behaviors, from at until most other faults have ended.
+func (e *episode) addLiars(at time.Duration, behaviors ...string) {
+	e.addFault(at, e.faulty, scenario.Event{
+		Action: scenario.Byzantine, Behavior: drawItem(e, behaviors...),
+		For: scenario.Duration{Duration: startWindow + maxFaultDuration - at},
+	})
 }
 
 func newUnboundedFault(action scenario.Action) func(*episode) {
@@ -133,6 +160,33 @@ func replaceMember(e *episode) {
 func upgradeProtocol(e *episode) {
 	e.faulty = e.faulty[:(len(e.faulty)+1)/2]
 	e.addEvent(e.operationAt, e.faulty[:e.IntN(len(e.faulty)+1)], scenario.Event{Action: scenario.Upgrade})
+}
+
+// restoreOldBackups is restoreGroup after up to three changes of a key that no backup has. Its backups and those changes
+// precede the episode. From the restore on, the disks of any members can be full, and their archives unreadable or not mounted.
+func restoreOldBackups(e *episode) {
+	const stepDuration = 2 * time.Second
+	rotated := e.drawSubset(e.members)
+	rotated = rotated[:min(len(rotated), e.IntN(4))]
+	at := -time.Duration(2+len(rotated)) * stepDuration
+	for _, member := range e.members {
+		e.addEvent(at+e.drawDuration(stepDuration), []int{member}, scenario.Event{Action: scenario.Backup})
+		e.hasBackup[member] = true
+	}
+	at += stepDuration
+	e.addEvent(at, nil, scenario.Event{Action: scenario.WaitForRecovery})
+	for _, member := range rotated {
+		e.addEvent(at+stepDuration/2, []int{member}, newRosterChange(scenario.ReplaceKey, false))
+		at += stepDuration
+		e.addEvent(at, nil, scenario.Event{Action: scenario.WaitForRecovery})
+	}
+	restoreGroup(e)
+	for range e.IntN(3) {
+		action := drawItem(e, scenario.FailArchive, scenario.UnmountArchive, scenario.FillDisk)
+		delay := e.drawDuration(drawItem(e, time.Millisecond, startWindow))
+		e.addFault(e.operationAt+delay, drawItem(e, e.members, e.drawSubset(e.members)),
+			scenario.Event{Action: action, For: scenario.Duration{Duration: e.drawDuration(maxFaultDuration)}})
+	}
 }
 
 // restoreGroup restores the latest backups, which can be those of an earlier restore, and starts the nodes in any order.

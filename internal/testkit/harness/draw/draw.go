@@ -24,7 +24,7 @@ const (
 	randomStream = ^uint64(2)
 )
 
-// episode collects events, whose times are relative to its start.
+// episode collects events, whose times are relative to its start. Those that prepare its operation can precede that.
 type episode struct {
 	*rand.Rand
 	// members has every member, starting with faulty.
@@ -85,7 +85,11 @@ func ExpandScenario(plan *scenario.Scenario) error {
 			drawItem(e, faultPool...)(e)
 		}
 		e.finishOperation()
-		length := e.getEnd()
+		length, leadTime := e.getEnd(), time.Duration(0)
+		for _, event := range e.events {
+			leadTime = max(leadTime, -event.At.Duration)
+		}
+		start += leadTime
 		if start+length > plan.Duration.Duration {
 			break
 		}

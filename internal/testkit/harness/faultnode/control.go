@@ -24,6 +24,7 @@ type Faults struct {
 	IsCounterFrozen bool
 	IsDiskFull      bool
 	IsSyncStalled   bool
+	Archive         DirectoryFault
 	// MaxSyncDelayMicroseconds bounds the random delay of each sync.
 	MaxSyncDelayMicroseconds int64
 	// ShouldFailSync makes the next sync of written data fail and lose that data.
@@ -143,6 +144,7 @@ func (i *Injector) applyFaults(text []byte) (faults Faults, err error) {
 	}
 	i.FS.SetMaxSyncDelay(time.Duration(faults.MaxSyncDelayMicroseconds) * time.Microsecond)
 	i.FS.SetFull(faults.IsDiskFull)
+	i.FS.directoryFault.Store(&faults.Archive)
 	if faults.ShouldFailSync {
 		i.FS.FailNextSync()
 	}

@@ -1,6 +1,7 @@
 package faultnode
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -19,6 +20,7 @@ type FS struct {
 	disk.FS
 	isFull, isSyncStalled, shouldFailSync atomic.Bool
 	maxSyncDelay                          atomic.Int64
+	directoryFault                        atomic.Pointer[DirectoryFault]
 	// markerDirectory gets a marker for each injected error, unless it is empty.
 	markerDirectory string
 	// power is held for reading by every read, write and sync, and for writing once power is cut.
@@ -90,7 +92,7 @@ func (f *FS) releaseLog(log *undoLog) error {
 
 // Create implements disk.FS.
 func (f *FS) Create(name string) (disk.File, error) {
-	if err := f.checkSpace(name); err != nil {
+	if err := cmp.Or(f.checkDirectory(name), f.checkSpace(name)); err != nil {
 		return nil, err
 	}
 	return f.wrapFile(f.FS.Create(name))

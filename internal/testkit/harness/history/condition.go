@@ -45,6 +45,8 @@ const (
 	// StartedReadOnly lasts from a start on a full disk after a power loss until the member has recovered.
 	// The node omits its last log frame, which may not be synced.
 	StartedReadOnly
+	// ArchiveUnavailable lasts from a fault of archive_dir until the member has recovered.
+	ArchiveUnavailable
 	// ConditionCount is the number of conditions.
 	ConditionCount
 )

@@ -19,6 +19,8 @@ type Backup struct {
 	At     time.Duration
 	// Heads holds, for each sender, a sequence up to which the copy has every record. It is nil if none is known.
 	Heads []uint64
+	// Records are those that the member's data directory and archive_dir proved directly after the restore.
+	Records Deliveries
 }
 
 // GetGeneration returns the number of restores of the group before instant.

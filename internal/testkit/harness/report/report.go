@@ -157,6 +157,11 @@ func (b *builder) countObservations() {
 func (b *builder) countExtendedProbes() {
 	counts := map[string]int{"outcome": len(b.run.Outcomes), "restore_group": len(b.run.GroupRestores)}
 	counts["time_file"] = len(b.run.TimeFileReads)
+	for _, restore := range b.run.GroupRestores {
+		for _, backup := range restore.Backups {
+			counts["restored_record"] += len(backup.Records)
+		}
+	}
 	for _, listing := range b.run.Listings {
 		if listing.IsSuccess() {
 			counts[string(listing.Kind)]++

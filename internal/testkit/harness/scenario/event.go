@@ -34,6 +34,8 @@ const (
 	FailSync        Action = "fail_sync"
 	StallSync       Action = "stall_sync"
 	SlowSync        Action = "slow_sync"
+	FailArchive     Action = "fail_archive"
+	UnmountArchive  Action = "unmount_archive"
 	Pin             Action = "pin"
 	External        Action = "external"
 	Throttle        Action = "throttle"
@@ -52,6 +54,7 @@ var actions = []Action{
 	Kill, PowerLoss, Wipe, Backup, Restore, Corrupt, Pause, Freeze, Partition, Slow,
 	StallSubscriber, Twin, Source, Counter, FillDisk, FailSync, StallSync, External, Throttle, Byzantine, Reveal, Restart, Repair,
 	ChangeRoster, RestoreGroup, WaitForRecovery, DamageFile, Upgrade, StartStandby, PromoteStandby, Desk, SlowSync, Pin,
+	FailArchive, UnmountArchive,
 }
 
 // maxCorrectDriftPPM is the max_drift_ppm of a test cluster.
