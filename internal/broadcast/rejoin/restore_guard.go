@@ -141,9 +141,11 @@ func (r *Rejoin) MarkAsCopy() { r.guard.isCopy = true }
 func (r *Rejoin) ListAwaitedPeers() []int { return r.awaitedPeers }
 
 // ListPeersWithLostState returns the peers whose answers to the open query lack some of their votes. It is nil after the rejoin.
+// An empty directory can be a first start, which is no fault, so it counts only if the answers call for a recovery.
 func (r *Rejoin) ListPeersWithLostState() (peers []int) {
+	pendingVerdict, _ := r.guard.computeVerdict(r.answers)
 	for peer, answer := range r.answers {
-		if answer != nil && !answer.state.HasAllVotes() {
+		if answer != nil && (answer.state == wire.VoterRestored || answer.state == wire.VoterEmpty && pendingVerdict == verdictRecover) {
 			peers = append(peers, peer)
 		}
 	}

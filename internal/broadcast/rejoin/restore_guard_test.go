@@ -1,6 +1,7 @@
 package rejoin
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -123,4 +124,25 @@ func TestFirstStartVotesOnlyOnceTheDiskRecordsTheRejoin(t *testing.T) {
 	roletest.RequireEqual(t, "IsComplete before a sync", r.IsComplete(), false)
 	roletest.RequireEqual(t, "EndsRejoin", r.SyncWrite().EndsRejoin, true)
 	roletest.RequireEqual(t, "IsComplete after the sync", r.IsComplete(), true)
+}
+
+// The members 5 and 6 are faulty. No answer is merged, so the query stays open.
+func TestEmptyPeerHasLostStateOnlyInAGroupThatNeedsARecovery(t *testing.T) {
+	for name, test := range map[string]struct {
+		states   []wire.VoterState
+		expected []int
+	}{
+		"first start in a running group": {[]wire.VoterState{empty, intact, intact, intact, restored, restored}, []int{5, 6}},
+		"absent answers":                 {[]wire.VoterState{empty, intact, empty}, nil},
+		"lost disks":                     {[]wire.VoterState{empty, empty, empty, restored, intact, intact}, []int{1, 2, 3, 4}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := startQueryAs(t, empty, 1)
+			report := wire.Report{Heights: slices.Repeat([]uint64{2}, r.GetMemberCount())}
+			for index, state := range test.states {
+				r.HandleAnswer(index+1, &wire.Answer{Nonce: r.query, State: state, Report: report})
+			}
+			roletest.RequireElements(t, "peers with lost state", r.ListPeersWithLostState(), test.expected...)
+		})
+	}
 }
