@@ -1,6 +1,7 @@
 package acceptance
 
 import (
+	"net/http"
 	"os"
 	"strings"
 	"testing"
@@ -30,4 +31,21 @@ func TestMemberIsStagedOnlyWhileItsCheckPassesAndItsSourceAnswers(t *testing.T) 
 	waitUntilReady(t, last)
 	first.waitForUpgradeStates(t, "staged", "staged", "unusable", "not_voting")
 	checkCommandError(t, 1, "2 voting members", first.addConnectionFlags("upgrade", "apply")...)
+}
+
+// A node delivers without its archive, so an outage that starts after its consent must not keep it from the upgrade.
+func TestUpgradeContinuesDuringAnOutageOfAnArchive(t *testing.T) {
+	t.Parallel()
+	later, protocol := buildLaterBinary(t, 1)
+	c := startCluster(t, 4)
+	first, affected := c.nodes[0], c.nodes[2]
+	killNodes(affected)
+	enableRetention(t, affected)
+	startNodes(t, affected)
+	stageBinary(t, later, c.nodes[:3]...)
+	first.waitForUpgradeStates(t, "staged", "staged", "staged", "not_staged")
+	requireNoError(t, os.Rename(affected.getPath("archive"), affected.getPath("unmounted")))
+	applyUpgrade(t, first, protocol)
+	waitForProtocol(t, protocol, c.nodes[:3]...)
+	affected.waitForRecords(t, first.publishBulletin(t, object{"body": "resumed"}, http.StatusCreated))
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/hillcrest-clearing/quorate/internal/config"
 	"github.com/hillcrest-clearing/quorate/internal/history"
 	"github.com/hillcrest-clearing/quorate/internal/node"
+	"github.com/hillcrest-clearing/quorate/internal/staging"
 	"github.com/hillcrest-clearing/quorate/internal/store"
 	"github.com/hillcrest-clearing/quorate/internal/store/periodfile"
 	"github.com/hillcrest-clearing/quorate/internal/timefile"
@@ -33,12 +34,9 @@ func Check(settings *config.Node) (store.Inspection, error) {
 		}
 		inspection.MissingFiles = append(inspection.MissingFiles, found.MissingFiles...)
 	}
-	if settings.OpenArchiveFS != nil {
-		if rootError := periodfile.CheckRoot(settings.OpenArchiveFS(), settings.ArchiveDirectory, settings.RosterFile); rootError != nil {
-			err = errors.Join(err, fmt.Errorf("archive_url: %w", rootError))
-		}
-	} else if settings.ArchiveDirectory != "" {
-		err = errors.Join(err, store.InspectArchiveDirectory(settings.ArchiveDirectory, settings.RosterFile))
+	// A node delivers without its archive, so an outage of that must not keep it from an upgrade that the group has adopted.
+	if !staging.IsRunForCheck() {
+		err = errors.Join(err, checkArchive(settings))
 	}
 	if settings.TimeFile != "" && !settings.IsFollower() {
 		if pathError := timefile.CheckPath(settings.TimeFile, inspection.IsLocked); pathError != nil {
@@ -46,6 +44,17 @@ func Check(settings *config.Node) (store.Inspection, error) {
 		}
 	}
 	return inspection, errors.Join(err, checkListenAddresses(settings, inspection.IsLocked))
+}
+
+func checkArchive(settings *config.Node) error {
+	if settings.OpenArchiveFS != nil {
+		if err := periodfile.CheckRoot(settings.OpenArchiveFS(), settings.ArchiveDirectory, settings.RosterFile); err != nil {
+			return fmt.Errorf("archive_url: %w", err)
+		}
+	} else if settings.ArchiveDirectory != "" {
+		return store.InspectArchiveDirectory(settings.ArchiveDirectory, settings.RosterFile)
+	}
+	return nil
 }
 
 // checkListenAddresses holds both addresses at once, as Run does, so that it finds two that overlap.

@@ -29,7 +29,12 @@ const (
 	executableMode = 0o755
 	// commandTimeout ends a staged program that does not exit.
 	commandTimeout = time.Minute
+	// checkVariable is set in the environment of a staged program that runs for a check.
+	checkVariable = "QUORATE_STAGED_CHECK"
 )
+
+// IsRunForCheck reports whether this process is a staged program that another one checks.
+func IsRunForCheck() bool { return os.Getenv(checkVariable) != "" }
 
 // namePattern has a program's protocol and SHA-256, so that one rename stages it.
 var namePattern = regexp.MustCompile(`^quorate-([1-9][0-9]{0,14})-([0-9a-f]{64})$`)
@@ -122,7 +127,7 @@ func runProgram(ctx context.Context, path string, arguments ...string) ([]byte, 
 	ctx, cancel := context.WithTimeout(ctx, commandTimeout)
 	defer cancel()
 	command := exec.CommandContext(ctx, path, arguments...)
-	command.WaitDelay = time.Second
+	command.Env, command.WaitDelay = append(os.Environ(), checkVariable+"=1"), time.Second
 	output, err := command.Output()
 	if failure, hasExited := errors.AsType[*exec.ExitError](err); hasExited {
 		err = fmt.Errorf("%w: %.500q", err, bytes.TrimSpace(failure.Stderr))
