@@ -14,7 +14,7 @@ It stays, so a cursor from it is still verified, and maps to the same bulletin. 
 | Store no head | If no member has a quiet sender's last link, no wiped member can start. Each head is now in a file outside the order. |
 | Refuse the change | It is documented, and the alternative, an empty disk, ends every cursor. |
 
-A head file does not count as a copy when a recovery declares losses. If it did, the store would have skipped beyond the gap (F223), and would refuse new ids until it is emptied.
+A head file [counts as a copy](bug-F408-K301-K255-intact-links-are-no-copy.md) when a recovery declares losses.
 
 **Tests.** `internal/store/older_order_test.go`.
 
