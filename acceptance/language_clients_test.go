@@ -109,10 +109,13 @@ func TestLanguageClientsPassTheirTests(t *testing.T) {
 		n := startCluster(t, 4).nodes[0]
 		lossy := startFaultyUpstream(t, n, dropFirstResponses(n))
 		lossy.startFault()
-		secure, caPath := httptest.NewTLSServer(lossy.server.Config.Handler), filepath.Join(t.TempDir(), "ca.pem")
-		defer secure.Close()
+		router := http.NewServeMux()
+		router.Handle("/", lossy.server.Config.Handler)
+		router.HandleFunc("/stalled/", func(http.ResponseWriter, *http.Request) { <-t.Context().Done() }) // It reads no body.
+		secure, caPath := httptest.NewTLSServer(router), filepath.Join(t.TempDir(), "ca.pem")
+		t.Cleanup(secure.Close)
 		requireNoError(t, os.WriteFile(caPath, pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: secure.Certificate().Raw}), 0o600))
-		ctx, cancel := context.WithTimeout(t.Context(), waitTimeout)
+		ctx, cancel := context.WithTimeout(t.Context(), 2*waitTimeout)
 		defer cancel()
 		command := newClientCommand(ctx, language.tests...)
 		command.Env = append(command.Env, "QUORATE_URL="+n.url, "QUORATE_TOKEN="+n.token, "LOSSY_URL="+lossy.url,
@@ -165,9 +168,12 @@ func (h *haltConsumer) selectRows(t *testing.T, query string) (rows []string) {
 func (h *haltConsumer) waitForNewHalt(t *testing.T, n *node) {
 	t.Helper()
 	halt := n.publishBulletin(t, object{"topic": "halt", "body": "marker"}, http.StatusCreated)
-	waitUntil(t, fmt.Sprint("the database has ", halt), func() bool {
-		return len(h.selectRows(t, fmt.Sprintf("SELECT 1 FROM bulletins WHERE digest = '%s'", halt.Digest))) > 0
-	})
+	waitUntil(t, fmt.Sprint("the database has ", halt), func() bool { return h.hasHalt(t, halt) })
+}
+
+func (h *haltConsumer) hasHalt(t *testing.T, halt record) bool {
+	t.Helper()
+	return len(h.selectRows(t, fmt.Sprintf("SELECT 1 FROM bulletins WHERE digest = '%s'", halt.Digest))) > 0
 }
 
 // checkTables compares the database with all bulletins that the consumer selects.

@@ -10,9 +10,11 @@ import (
 type failover struct {
 	nodes []*Client
 	index int
-	// failureCount is the number of failures since the last success. refusalCount counts the last ones that were not transient.
+	// failureCount is the number of failures since a node was live. refusalCount counts the last ones that were not transient.
 	failureCount, refusalCount int
 	delays                     backoff
+	// hasAnswer is true once a node has answered. A foreign response is then an outage behind a proxy, and no wrong URL.
+	hasAnswer bool
 }
 
 func newFailover(first *Client, fallbacks []*Client) failover {
@@ -23,7 +25,14 @@ func (f *failover) getNode() *Client { return f.nodes[f.index] }
 
 func (f *failover) selectNextNode() { f.index = (f.index + 1) % len(f.nodes) }
 
-func (f *failover) recordSuccess() { f.failureCount, f.refusalCount, f.delays = 0, 0, backoff{} }
+// recordAnswer follows an answer of a node that need not be live.
+func (f *failover) recordAnswer() { f.refusalCount, f.hasAnswer = 0, true }
+
+// recordSuccess follows an answer of a live node.
+func (f *failover) recordSuccess() {
+	f.recordAnswer()
+	f.failureCount, f.delays = 0, backoff{}
+}
 
 // endTurn selects the next node after one that has not refused.
 func (f *failover) endTurn() {
@@ -34,7 +43,7 @@ func (f *failover) endTurn() {
 // recordFailure selects the next node. It returns cause, with the URL of the failed node if there are several.
 func (f *failover) recordFailure(cause error) error {
 	defer f.selectNextNode()
-	if f.failureCount, f.refusalCount = f.failureCount+1, f.refusalCount+1; isTransient(cause) {
+	if f.failureCount, f.refusalCount = f.failureCount+1, f.refusalCount+1; isTransient(cause) || f.hasAnswer && isForeign(cause) {
 		f.refusalCount = 0
 	}
 	if len(f.nodes) == 1 {
@@ -56,7 +65,7 @@ func (f *failover) tryEachNode(connect func(*Client) error) (err error) {
 	for range f.nodes {
 		cause := connect(f.getNode())
 		if cause == nil {
-			f.recordSuccess()
+			f.failureCount, f.refusalCount = 0, 0
 			return nil
 		} else if cause = f.recordFailure(cause); err == nil {
 			err = cause

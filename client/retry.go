@@ -20,8 +20,11 @@ func isTransient(err error) bool {
 		return problem.Status == http.StatusTooManyRequests || problem.Status >= http.StatusInternalServerError
 	}
 	_, isUntrusted := errors.AsType[*tls.CertificateVerificationError](err)
-	return !isUntrusted && !errors.Is(err, http.ErrSchemeMismatch)
+	return !isUntrusted && !errors.Is(err, http.ErrSchemeMismatch) && !errors.Is(err, errMalformedLine)
 }
+
+// isForeign reports whether err is a response of something other than a node, such as a proxy.
+func isForeign(err error) bool { return HasCode(err, "") || errors.Is(err, errForeignStream) }
 
 // backoff produces exponentially growing delays with jitter. The zero value is ready to use.
 type backoff struct {

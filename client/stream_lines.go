@@ -3,6 +3,7 @@ package client
 import (
 	"bufio"
 	"bytes"
+	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -14,6 +15,12 @@ import (
 
 // linesPerDecoder lines take long enough to decode that a goroutine's start is a small part of it.
 const linesPerDecoder = 32
+
+var (
+	errMalformedLine = errors.New("decode stream line")
+	// errForeignStream accompanies errMalformedLine for the first line of a response.
+	errForeignStream = errors.New(foreignResponseText)
+)
 
 // streamLine is a decoded line, or the error of decoding it. Live is set only for a progress line.
 type streamLine struct {
@@ -63,14 +70,14 @@ func decodeLine(text []byte) streamLine {
 		} `json:"progress"`
 	}
 	if err := json.Unmarshal(text, &form); err != nil {
-		return streamLine{err: fmt.Errorf("decode stream line %.200q: %w", text, err)}
+		return streamLine{err: fmt.Errorf("%w %.200q: %w", errMalformedLine, text, err)}
 	}
 	if form.Progress != nil {
 		return streamLine{Event: Event{Progress: form.Progress.Progress}, passed: form.Progress.Passed, lost: form.Progress.Lost}
 	}
 	record, err := form.ToRecord()
 	if err != nil {
-		return streamLine{err: fmt.Errorf("decode stream line %.200q: %w", text, err)}
+		return streamLine{err: fmt.Errorf("%w %.200q: %w", errMalformedLine, text, err)}
 	}
 	return streamLine{Event: Event{Record: &record, Progress: Progress{Cursor: form.Cursor}}}
 }

@@ -80,8 +80,10 @@ type Subscription struct {
 	verified *verifiedFeed
 	// staleCount is the number of consecutive progress lines of the connection with Live false.
 	staleCount int
-	isLive     bool
-	isClosed   bool
+	// hasLine is true once the connection has supplied a line.
+	hasLine  bool
+	isLive   bool
+	isClosed bool
 	// isFiltered is true if the last connection had FilteredHeader.
 	isFiltered bool
 	// loss is that of the last progress line, or nil. acceptedLoss has the accepted ones, for a position without After.
@@ -174,10 +176,7 @@ func (s *Subscription) ReadEvent() (Event, error) {
 				s.closeConnection() // The next line would move the cursor past this one.
 				return Event{}, err
 			} else if isNew {
-				s.nodes.recordSuccess()
-				if s.staleCount++; event.Record != nil || event.Live {
-					s.staleCount = 0
-				}
+				s.recordEvent(event)
 				return event, nil
 			}
 			continue
@@ -200,6 +199,16 @@ func (s *Subscription) ReadEvent() (Event, error) {
 	}
 }
 
+// recordEvent updates the counts of the failover. A record is no proof that its node is live.
+func (s *Subscription) recordEvent(event Event) {
+	if s.nodes.recordAnswer(); event.Live {
+		s.nodes.recordSuccess()
+		s.staleCount = 0
+	} else if event.Record == nil {
+		s.staleCount++
+	}
+}
+
 // GetPosition returns the position right after the last event that ReadEvent returned.
 func (s *Subscription) GetPosition() Position { return s.options.Position.clone() }
 
@@ -216,7 +225,7 @@ func (s *Subscription) Close() {
 func (s *Subscription) closeConnection() {
 	if s.connection != nil {
 		s.connection.Close()
-		s.connection, s.pendingLines, s.isLive, s.staleCount = nil, nil, false, 0
+		s.connection, s.pendingLines, s.isLive, s.hasLine, s.staleCount = nil, nil, false, false, 0
 	}
 }
 
@@ -235,7 +244,11 @@ func (s *Subscription) readLine() (line *streamLine, err error) {
 		}
 	}
 	line, s.pendingLines = &s.pendingLines[0], s.pendingLines[1:]
-	return line, nil
+	if line.err != nil && !s.hasLine {
+		return nil, fmt.Errorf("%w: %w", errForeignStream, line.err)
+	}
+	s.hasLine = true
+	return line, line.err
 }
 
 // applyLine advances the position. isNew is false for a record that was returned before.

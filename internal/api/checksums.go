@@ -110,8 +110,8 @@ func (c *checksumCheck) listOmittedChecksums(ctx context.Context) client.Sequenc
 		} else if len(c.token.ReadTopics) > 0 {
 			continue
 		}
-		if checksum, err := readChecksum(ctx, c.history, sender, sequence); err == nil {
-			omitted[name] = checksum
+		if record, err := c.server.checksums.readSummary(ctx, c.history, sender, sequence); err == nil {
+			omitted[name] = record.checksum
 		}
 	}
 	return omitted
@@ -126,7 +126,7 @@ func (c *checksumCheck) compareRecords(ctx context.Context) error {
 			break // The others stay pending.
 		}
 		sequence := c.expected[sender].Sequence
-		record, err := readRecordInSlice(ctx, c.history, sender, sequence)
+		record, err := c.server.checksums.readSummary(ctx, c.history, sender, sequence)
 		switch {
 		case errors.Is(err, store.ErrNotFound), errors.Is(err, store.ErrNotFetched) && c.stream.NeedsUnfetched():
 		case history.IsLoss(err):
@@ -136,7 +136,7 @@ func (c *checksumCheck) compareRecords(ctx context.Context) error {
 		case err != nil:
 			unreadable[sender], readErrors[sender] = sequence, err
 		default:
-			if err := c.compareChecksum(sender, &record); err != nil {
+			if err := c.compareChecksum(sender, record); err != nil {
 				return err
 			}
 		}
@@ -152,7 +152,7 @@ func (c *checksumCheck) compareRecords(ctx context.Context) error {
 	}
 	for _, sender := range slices.Sorted(maps.Keys(unreadable)) {
 		if record, isFetched := records[sender]; isFetched {
-			if err := c.compareChecksum(sender, &record); err != nil {
+			if err := c.compareChecksum(sender, summarizeRecord(&record)); err != nil {
 				return err
 			}
 		} else if err := readErrors[sender]; err != nil {
@@ -163,13 +163,13 @@ func (c *checksumCheck) compareRecords(ctx context.Context) error {
 }
 
 // compareChecksum accepts no checksum for a record outside the read topics, so its result reveals nothing of that record's content.
-func (c *checksumCheck) compareChecksum(sender int, record *evidence.Record) error {
-	if !c.token.ReadTopics.MatchText(record.Topic) {
+func (c *checksumCheck) compareChecksum(sender int, record recordSummary) error {
+	if !c.token.ReadTopics.MatchText(record.topic) {
 		return newProblem(client.CodePositionInvalid, "the position has a checksum of %s sequence %d, whose topic token %s may not read: "+
 			"if its read topics have changed, resume without that checksum; otherwise the group has reused the sequences of lost bulletins",
 			c.history.ListSenderNames()[sender], c.expected[sender].Sequence, c.token.Name)
 	}
-	if client.ComputeChecksum(record) != c.expected[sender].Checksum {
+	if record.checksum != c.expected[sender].Checksum {
 		return newProblem(client.CodePositionInvalid, "the position is after another bulletin than the group's %s sequence %d, "+
 			"so the group has lost bulletins and reused their sequences: resume after the last sequences that both have",
 			c.history.ListSenderNames()[sender], c.expected[sender].Sequence)

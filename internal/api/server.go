@@ -108,6 +108,7 @@ type Server struct {
 	responses *pool
 	lines     lineCache
 	ends      endCache
+	checksums checksumCache
 }
 
 // NewServer reads the token and TLS files, and listens. Call Run to serve.

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"context"
 	"math"
 	"net/http"
 	"os"
@@ -143,4 +144,18 @@ func TestStreamIsNotLiveAfterASlowReadHasFailed(t *testing.T) {
 	stream := f.openStream("sender=node-0")
 	stream.readProgress() // It precedes the first read.
 	expectEqual(t, "live", stream.readProgress().Live, false)
+}
+
+// The client leaves a node after two progress lines, which allow three of the four comparisons. Every read stays slow.
+func TestComparisonsOnASlowDiskOutlastAFailover(t *testing.T) {
+	t.Parallel()
+	f, position, slowReadCount := startSlowDiskFixture(t)
+	slowReadCount.Store(math.MaxInt64)
+	defer slowReadCount.Store(0)
+	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
+	defer cancel()
+	options := client.SubscribeOptions{Position: position, Fallbacks: []*client.Client{f.client}}
+	subscription := requireValue(f.client.Subscribe(ctx, options))(t)
+	defer subscription.Close()
+	expectEqual(t, "body", requireValue(readNextBody(subscription))(t), "next")
 }

@@ -11,7 +11,10 @@ func (s *Stream) MayReachGap() bool { return len(s.part.listInnerGaps()) > 0 }
 
 // GetRevision returns a number that, with the filter and the cursor, determines the result of VisitRecords.
 // It changes once a later epoch has closed the stream's, or has declared more of its bulletins lost.
-func (s *Stream) GetRevision() uint64 { return s.part.revision.Load() }
+func (s *Stream) GetRevision() uint64 { return s.part.GetRevision() }
+
+// GetRevision returns a number that changes whenever the set of bulletins that p excludes may have changed.
+func (p *Part) GetRevision() uint64 { return p.revision.Load() }
 
 // ListPassedGaps returns the gaps that the filter may select and that precede the stream's position: those that are a loss
 // for this stream, and the others. Each sender's are in ascending order.

@@ -49,6 +49,7 @@ public final class CheckClient {
         testSubscriptionGetsAnOmittedChecksum();
         testPermanentRefusalsEndASubscription();
         testOnlyATrustedCertificateIsAccepted();
+        testStalledWriteTimesOut();
         testInvalidArgumentsAreRefused();
     }
 
@@ -122,7 +123,7 @@ public final class CheckClient {
         }
     }
 
-    private static void testOnlyATrustedCertificateIsAccepted() throws IOException, GeneralSecurityException {
+    private static SSLContext createTrustingContext() throws IOException, GeneralSecurityException {
         KeyStore certificates = KeyStore.getInstance(KeyStore.getDefaultType());
         certificates.load(null, null);
         try (InputStream file = new FileInputStream(System.getenv("CA_FILE"))) {
@@ -132,14 +133,24 @@ public final class CheckClient {
         trust.init(certificates);
         SSLContext context = SSLContext.getInstance("TLS");
         context.init(null, trust.getTrustManagers(), null);
+        return context;
+    }
+
+    private static void testOnlyATrustedCertificateIsAccepted() throws IOException, GeneralSecurityException {
         String url = System.getenv("TLS_URL");
-        Client client = new Client(url, TOKEN, Duration.ofSeconds(30), context);
+        Client client = new Client(url, TOKEN, Duration.ofSeconds(30), createTrustingContext());
         Bulletin bulletin = client.publishBulletin(new Content("x").withTopic("tls"));
         try (Subscription subscription = new Subscription(List.of(client), Query.ALL.withTopic("tls"), Position.START)) {
             checkEqual(readBulletin(subscription), bulletin);
         }
         Subscription untrusted = new Subscription(List.of(new Client(url, TOKEN)), Query.ALL, Position.START);
         requireException(SSLHandshakeException.class, () -> readBulletin(untrusted));
+    }
+
+    /** The body exceeds the socket buffers. */
+    private static void testStalledWriteTimesOut() throws IOException, GeneralSecurityException {
+        Client client = new Client(System.getenv("TLS_URL") + "/stalled", TOKEN, Duration.ZERO, createTrustingContext());
+        requireException(OutcomeUnknownException.class, () -> client.publishBulletin(new Content(new byte[16 << 20])));
     }
 
     private static void testInvalidArgumentsAreRefused() {

@@ -9,7 +9,7 @@ from http.client import HTTPResponse
 from typing import Any, Self
 
 from .client import Client
-from .errors import LossError, QuorateError, TransportError
+from .errors import LossError, ProblemError, QuorateError, TransportError
 from .model import Event, Position, Query, Record
 from .transport import Transport, wait_for_retry
 
@@ -41,7 +41,9 @@ class Subscription:
         self._response: HTTPResponse | None = None
         self._resources = ExitStack()
         self._is_live = self._omits_sequences = False
-        # _failure_count counts the failures since the last event, and _refusal_count the last ones that were not transient.
+        # Once a node has answered, a foreign response is an outage behind a proxy, and no wrong URL.
+        self._has_answer = False
+        # _failure_count counts the failures since a node was live, and _refusal_count the last ones that were not transient.
         self._failure_count = self._refusal_count = self._stale_count = 0
 
     def __enter__(self) -> Self:
@@ -74,7 +76,11 @@ class Subscription:
                 self._fail_over(error)
                 return Event(None, is_live=False)
             if event is not None:
-                self._failure_count = self._refusal_count = 0
+                self._has_answer, self._refusal_count = True, 0
+                if event.is_live:  # A record is no proof that its node is live.
+                    self._failure_count = self._stale_count = 0
+                elif event.record is None:
+                    self._stale_count += 1
                 return event
 
     def accept_loss(self) -> None:
@@ -87,7 +93,8 @@ class Subscription:
         self.close()
         self._transports.append(self._transports.pop(0))
         self._failure_count += 1
-        self._refusal_count = 0 if error.is_transient() else self._refusal_count + 1
+        is_foreign = isinstance(error, ProblemError) and not error.code
+        self._refusal_count = 0 if error.is_transient() or (is_foreign and self._has_answer) else self._refusal_count + 1
         if self._refusal_count >= len(self._transports):
             raise error
         _LOGGER.warning("the subscription reconnects: %s", error)
@@ -126,7 +133,6 @@ class Subscription:
         for sender, passed in progress.get("passed", {}).items():
             self._advance_position(sender, passed["sequence"], passed.get("checksum", 0))
         self._is_live = progress["live"]
-        self._stale_count = 0 if self._is_live else self._stale_count + 1
         return Event(None, self._is_live)
 
     def _apply_record(self, record: Record) -> Event | None:
@@ -136,7 +142,6 @@ class Subscription:
         if record.sequence != previous + 1 and not self._omits_sequences:
             raise QuorateError(f"the stream has sequence {record.sequence} of {record.sender!r}, expected {previous + 1}")
         self._advance_position(record.sender, record.sequence, int(record.digest[:12], 16))
-        self._stale_count = 0
         return Event(record, self._is_live)
 
     def _advance_position(self, sender: str, sequence: int, checksum: int) -> None:

@@ -75,6 +75,12 @@ class ClientTest(unittest.TestCase):
             self.assertEqual(read_record(subscription), record)
         self.assertRaisesRegex(TransportError, "CERTIFICATE_VERIFY_FAILED", read_record, Subscription([Client(url, TOKEN)]))
 
+    def test_stalled_write_times_out(self) -> None:
+        """The body exceeds the socket buffers."""
+        context = ssl.create_default_context(cafile=os.environ["CA_FILE"])
+        client = Client(os.environ["TLS_URL"] + "/stalled", TOKEN, retry_timeout=0, ssl_context=context)
+        self.assertRaises(OutcomeUnknownError, client.publish_bulletin, bytes(16 << 20))
+
     def test_invalid_arguments_are_refused(self) -> None:
         self.assertRaisesRegex(ValueError, "url", Client, "node:7001", TOKEN)
         self.assertRaisesRegex(ValueError, "token", Client, URL, "a\nb")

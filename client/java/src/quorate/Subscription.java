@@ -36,10 +36,12 @@ public final class Subscription implements AutoCloseable {
     private String cluster;
 
     private int clientIndex;
-    /** Counts the failures since the last event. */
+    /** Counts the failures since a node was live. */
     private int failureCount;
     /** Counts the last failures that were not transient. */
     private int refusalCount;
+    /** Once a node has answered, a foreign response is an outage behind a proxy, and no wrong URL. */
+    private boolean hasAnswer;
 
     // The state of the connection. request and reader are null without one.
     private HttpURLConnection request;
@@ -85,8 +87,14 @@ public final class Subscription implements AutoCloseable {
                 throw new LossException(lost);
             }
         }
-        failureCount = 0;
+        hasAnswer = true;
         refusalCount = 0;
+        if (event.isLive()) { // A bulletin is no proof that its node is live.
+            failureCount = 0;
+            staleCount = 0;
+        } else if (event.bulletin().isEmpty()) {
+            staleCount++;
+        }
         return event;
     }
 
@@ -113,7 +121,8 @@ public final class Subscription implements AutoCloseable {
         String url = clients.get(clientIndex).getTransport().getUrl();
         clientIndex = (clientIndex + 1) % clients.size();
         failureCount++;
-        refusalCount = Transport.isTransient(error) ? 0 : refusalCount + 1;
+        boolean isForeign = error instanceof ProblemException problem && problem.getCode().isEmpty();
+        refusalCount = Transport.isTransient(error) || isForeign && hasAnswer ? 0 : refusalCount + 1;
         if (refusalCount >= clients.size()) {
             throw error;
         }
@@ -166,7 +175,6 @@ public final class Subscription implements AutoCloseable {
         progress.getMember("passed").decodeMap(passed -> passed).forEach((sender, passed) ->
             advancePosition(sender, passed.getMember("sequence").getLong(), passed.getMember("checksum").getLong()));
         isLive = progress.getMember("live").getBoolean();
-        staleCount = isLive ? 0 : staleCount + 1;
         return new Event(Optional.empty(), isLive);
     }
 
@@ -179,7 +187,6 @@ public final class Subscription implements AutoCloseable {
                 + Json.formatValue(bulletin.sender()) + ", expected " + (previous + 1));
         }
         advancePosition(bulletin.sender(), bulletin.sequence(), HexFormat.fromHexDigitsToLong(bulletin.digest(), 0, CHECKSUM_DIGIT_COUNT));
-        staleCount = 0;
         return new Event(Optional.of(bulletin), isLive);
     }
 

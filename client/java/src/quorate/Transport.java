@@ -10,7 +10,13 @@ import java.nio.charset.StandardCharsets;
 import java.security.cert.CertificateException;
 import java.time.DateTimeException;
 import java.time.Duration;
+import java.util.Arrays;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import javax.net.ssl.HttpsURLConnection;
 import javax.net.ssl.SSLSocketFactory;
@@ -18,6 +24,12 @@ import javax.net.ssl.SSLSocketFactory;
 /** Makes the requests to one node, with HttpURLConnection since that has a timeout for each read. It follows no redirect. */
 final class Transport {
     private static final int MAX_PROBLEM_SIZE = 64 << 10;
+    private static final int WRITE_CHUNK_SIZE = 64 << 10;
+    private static final Executor WRITERS = Executors.newCachedThreadPool(task -> {
+        Thread thread = new Thread(task, "quorate-writer");
+        thread.setDaemon(true);
+        return thread;
+    });
 
     private final String url;
     private final String token;
@@ -90,10 +102,30 @@ final class Transport {
     }
 
     <T> T sendPost(HttpURLConnection request, byte[] body, Function<Json, T> decode) throws IOException {
-        try (OutputStream output = request.getOutputStream()) {
-            output.write(body);
+        OutputStream output = request.getOutputStream();
+        for (int offset = 0; offset < body.length; offset += WRITE_CHUNK_SIZE) {
+            writeChunk(request, output, Arrays.copyOfRange(body, offset, Math.min(offset + WRITE_CHUNK_SIZE, body.length)));
         }
+        output.close();
         return readJson(request, decode);
+    }
+
+    /** Applies the read timeout of request to a write. Another thread writes, since even closing a TLS socket waits for a blocked write. */
+    private void writeChunk(HttpURLConnection request, OutputStream output, byte[] chunk) throws IOException {
+        try {
+            CompletableFuture.runAsync(() -> {
+                try {
+                    output.write(chunk);
+                    output.flush();
+                } catch (IOException error) {
+                    throw new CompletionException(error);
+                }
+            }, WRITERS).orTimeout(request.getReadTimeout(), TimeUnit.MILLISECONDS).join();
+        } catch (CompletionException failure) {
+            WRITERS.execute(request::disconnect);
+            throw failure.getCause() instanceof IOException error ? error
+                : new IOException(url + ": the write of the request has failed: " + failure.getCause(), failure.getCause());
+        }
     }
 
     <T> T readJson(HttpURLConnection request, Function<Json, T> decode) throws IOException {
