@@ -35,11 +35,12 @@ func TestLoneRestartedNodeServesItsDisk(t *testing.T) {
 	checkEqual(t, "live", *feed.readLine(t).Progress.Live, false)
 	feed.checkRecords(t, "records after the cursor", records[2:]...)
 	checkEqual(t, "live at the end of the disk", *feed.readLine(t).Progress.Live, false)
-	checkEqual(t, "retry without a quorum",
-		decodeResponse[record](t, n.sendRequest("/v1/bulletins", encodeJSON(content)), http.StatusOK), records[0])
+	// A restore that the node has missed may have given the record up.
+	checkProblem(t, n.sendRequest("/v1/bulletins", encodeJSON(content)), http.StatusServiceUnavailable, "no_quorum")
 
 	startNodes(t, c.nodes[1:3]...)
 	feed.waitUntilLive(t)
+	checkEqual(t, "retry with a quorum", n.publishBulletin(t, content, http.StatusOK), records[0])
 	checkEqual(t, "next sequence", n.publishBulletin(t, object{"body": "x"}, http.StatusCreated).Sequence, 4)
 	terminateNode(t, n) // with the stream still open
 }

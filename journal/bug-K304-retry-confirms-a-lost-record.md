@@ -20,3 +20,4 @@ Any other result in a gap becomes 504.
 `GET /v1/bulletins?sender=&id=&allow_stale=true` still reads the disk. New ids cost nothing more.
 
 **Tests.** `internal/publish/recovery_test.go`. `TestOutcomeIsDroppedOnlyIfCurrentAndSettled` required `delivered` without a quorum, and a case of the checker's `TestRestoreOfTheGroup` required the exemption. Both now require the opposite.
+`TestLoneRestartedNodeServesItsDisk` and `TestWipedBusySenderKeepsItsIDsWithoutFetchingThem` required 200 without peers, and now require it with a quorum.
