@@ -16,7 +16,7 @@ var settings = map[string]map[string]any{
 	"checkpoint_start": {"catch_up_limit": int64(100)},
 }
 
-// operations change the epoch. An episode has at most one.
+// operations change the epoch, or take all faulty members. An episode has at most one.
 var operations = map[string]func(*episode){
 	"replace_key":    replaceKey,
 	"replace_member": replaceMember,
@@ -24,13 +24,18 @@ var operations = map[string]func(*episode){
 	"upgrade":        upgradeProtocol,
 
 	"restore_old_backups": restoreOldBackups,
+	"liars_in_catch_up": func(e *episode) {
+		e.addLiars(-startWindow, "false-offers", "late-offers", "false-comparisons")
+		honest := e.members[len(e.faulty):]
+		e.addFault(e.operationAt, drawItem(e, honest, e.drawSubset(honest)), scenario.Event{Action: scenario.Kill})
+	},
 	"liars_in_closing": func(e *episode) {
 		drawItem(e, replaceKey, upgradeProtocol)(e)
 		e.addLiars(-startWindow, "busy-locks", "large-locks")
 	},
 	"liars_in_restore": func(e *episode) {
+		e.addLiars(0, "false-losses", "false-losses", "oversized-losses", "replay-losses")
 		restoreOldBackups(e)
-		e.addLiars(0, "false-losses", "false-losses", "oversized-losses", "replay-losses", "false-offers")
 	},
 }
 
@@ -59,11 +64,6 @@ var faults = map[string]func(*episode){
 			For: scenario.Duration{Duration: 2 * time.Second},
 		})
 	},
-	"liars_in_catch_up": func(e *episode) {
-		e.addLiars(0, "false-offers", "late-offers", "false-comparisons")
-		honest, at := e.members[len(e.faulty):], startWindow/2+e.drawDuration(startWindow/2)
-		e.addFault(at, drawItem(e, honest, e.drawSubset(honest)), scenario.Event{Action: scenario.Kill})
-	},
 	"wipe":        func(e *episode) { e.addBoundedFault(scenario.Event{Action: scenario.Wipe}) },
 	"damage_file": func(e *episode) { e.addBoundedFault(scenario.Event{Action: scenario.DamageFile}) },
 	"backup":      func(e *episode) { e.addBackups(e.drawSubset(e.members), startWindow) },
@@ -85,12 +85,15 @@ var faults = map[string]func(*episode){
 	"freeze": func(e *episode) { e.addBoundedFault(scenario.Event{Action: scenario.Freeze}) },
 }
 
-// addLiars gives all faulty members one of behaviors, from at until most other faults have ended.
+// addLiars gives all faulty members one of behaviors, from at until the other members have recovered from the episode.
 func (e *episode) addLiars(at time.Duration, behaviors ...string) {
-	e.addFault(at, e.faulty, scenario.Event{
-		Action: scenario.Byzantine, Behavior: drawItem(e, behaviors...),
-		For: scenario.Duration{Duration: startWindow + maxFaultDuration - at},
-	})
+	e.hasLiars = true
+	e.addEvent(at, e.faulty, scenario.Event{Action: scenario.Byzantine, Behavior: drawItem(e, behaviors...)})
+	e.finishOperation = func() {
+		end := e.getEnd()
+		e.addEvent(end, nil, scenario.Event{Action: scenario.WaitForRecovery})
+		e.addEvent(end, e.faulty, scenario.Event{Action: scenario.Repair, Fault: scenario.Byzantine})
+	}
 }
 
 func newUnboundedFault(action scenario.Action) func(*episode) {
@@ -194,6 +197,9 @@ func restoreOldBackups(e *episode) {
 func restoreGroup(e *episode) {
 	e.addMissingBackups(e.members[e.IntN(2):])
 	leftOut := e.faulty[:e.IntN(len(e.faulty)+1)]
+	if e.hasLiars {
+		leftOut = nil
+	}
 	included := e.members[len(leftOut):]
 	if len(leftOut) > 0 {
 		e.addEvent(e.operationAt, leftOut, scenario.Event{Action: scenario.Kill})

@@ -35,6 +35,8 @@ type episode struct {
 	hasBackup []bool
 	// absent are the members that stay down from operationAt on, and so get no later event.
 	absent []int
+	// hasLiars is true if the faulty members keep one behavior for the whole episode.
+	hasLiars bool
 	// finishOperation adds the events that follow all faults.
 	finishOperation func()
 	events          []scenario.Event
@@ -133,9 +135,11 @@ func (e *episode) addFault(at time.Duration, targets []int, event scenario.Event
 	e.addEvent(at, targets, event)
 }
 
-// addBoundedFault gives event to some of the faulty members.
+// addBoundedFault gives event to some of the faulty members, unless that would interrupt their lies.
 func (e *episode) addBoundedFault(event scenario.Event) {
-	e.addFault(e.drawDuration(startWindow), e.drawSubset(e.faulty), event)
+	if !e.hasLiars {
+		e.addFault(e.drawDuration(startWindow), e.drawSubset(e.faulty), event)
+	}
 }
 
 // addUnboundedFault adds an event that may cost time but no correctness: at the faulty members, or at any, up to all.
