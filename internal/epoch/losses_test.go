@@ -17,7 +17,7 @@ func newTestLoss(sender string, afterHeight, lastHeight uint64) evidence.Loss {
 	return evidence.Loss{Epoch: 1, Sender: sender, After: after, LastHeight: lastHeight, LastSequence: 10 * lastHeight}
 }
 
-// Member 0 lies. Member 1 has the links 5 and 6 of node-0, and member 2 the first two.
+// Member 0 lies. Member 1 has the links 5 and 6 of node-0, and member 2 the first two. Then members 0 and 2 swap their lists.
 func TestLossesTakeOnlyHeightsFromPeers(t *testing.T) {
 	t.Parallel()
 	own := []evidence.Loss{newTestLoss("node-0", 0, 9), newTestLoss("node-1", 3, 5), newTestLoss("node-2", 0, 9)}
@@ -37,18 +37,22 @@ func TestLossesTakeOnlyHeightsFromPeers(t *testing.T) {
 		for index := range altered {
 			test.alterLoss(&altered[index])
 		}
-		for peer, missing := range [][]evidence.Loss{
+		lists := [][]evidence.Loss{
 			altered, {newTestLoss("node-0", 0, 4), newTestLoss("node-0", 6, 9), own[1]}, {newTestLoss("node-0", 2, 9), own[1], own[2]},
-		} {
-			voter.Step(s.getNow(), peer, &Status{Reason: ReasonRecovery, MissingLinks: missing})
 		}
-		voter.FindLinkBounds = func(id LinkID, holders []int) (LinkBounds, bool) {
-			return LinkBounds{getTestPosition(id.Height), 10 * (id.Height - 1)}, slices.Max(holders) > 0
-		}
-		losses, isKnown := voter.computeLosses(&Status{MissingLinks: own})
-		if isKnown != test.isKnown || isKnown && !slices.Equal(losses, expected) {
-			t.Errorf("the liar alters %s: the losses are %v, known: %t, expected %v, known: %t",
-				name, losses, isKnown, expected, test.isKnown)
+		for _, liar := range []int{0, 2} {
+			for peer, missing := range lists {
+				voter.Step(s.getNow(), peer, &Status{Reason: ReasonRecovery, MissingLinks: missing})
+			}
+			voter.FindLinkBounds = func(id LinkID, holders []int) (LinkBounds, bool) {
+				return LinkBounds{getTestPosition(id.Height), 10 * (id.Height - 1)}, !slices.Equal(holders, []int{liar})
+			}
+			losses, isKnown := voter.computeLosses(&Status{MissingLinks: own})
+			if isKnown != test.isKnown || isKnown && !slices.Equal(losses, expected) {
+				t.Errorf("member %d alters %s: the losses are %v, known: %t, expected %v, known: %t",
+					liar, name, losses, isKnown, expected, test.isKnown)
+			}
+			slices.Reverse(lists)
 		}
 	}
 }
