@@ -107,7 +107,9 @@ func (c *Closer) findProposer() *peerState {
 			lowest.isTicketValid = true
 			return lowest
 		}
+		member := lowest.status.Ticket.Member
 		lowest.status = nil
+		c.recordStatus(member)
 	}
 }
 
@@ -127,7 +129,9 @@ func (c *Closer) prepareProposal() {
 		return
 	}
 	if c.ballot.hasFailed = !c.storeChains(proposer.proposal.Terms.Heads) || !c.keepAbandonedLocks(proposer.proposal); !c.ballot.hasFailed {
-		c.ballot.prepared = proposer.proposal
+		if c.ballot.prepared = proposer.proposal; proposer.proposal.Certificate == nil && c.isRecovering() {
+			c.diagnosis.lossClaimants = c.listClaimants()
+		}
 		c.castVote(PhasePrepare, BuildPrepareBlock(c.Roster, c.ballot.prepared.Terms, c.ballot.expiry))
 	}
 }

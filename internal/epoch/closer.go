@@ -94,8 +94,7 @@ type Closer struct {
 	// isFloorPostdated is true once the member has found that the last sequence floor was above the time.
 	// hasPostdatedLinks is the result of HasPostdatedLinks in this ballot.
 	isFloorPostdated, hasPostdatedLinks bool
-	// recoveryBlockers takes n² steps, so each ballot computes it once.
-	recoveryBlockers []int
+	diagnosis                           recoveryDiagnosis
 	// lossStatements is nil, or has the f+1 that authorize this member's proposal of a recovery.
 	lossStatements []Statement
 	// senders is indexed by sender. It is nil until the member has rejoined or needs a recovery.
@@ -139,6 +138,7 @@ type peerState struct {
 func (c *Closer) setStatus(member int, status *Status) {
 	peer := &c.peers[member]
 	peer.status, peer.pin, peer.isTicketValid = status, status.Pin, member == c.Self
+	c.recordStatus(member)
 }
 
 // NewCloser starts a member from the report on its disk, which may be old or nil.

@@ -24,6 +24,13 @@ type commonRange struct {
 	afterHeight, lastHeight uint64
 }
 
+func listRanges(missing []evidence.Loss) (ranges []commonRange) {
+	for _, loss := range missing {
+		ranges = append(ranges, commonRange{loss, loss.After.Height, loss.LastHeight})
+	}
+	return ranges
+}
+
 func compareChains(a, b evidence.Loss) int {
 	return cmp.Or(cmp.Compare(a.Epoch, b.Epoch), cmp.Compare(a.Sender, b.Sender))
 }
@@ -53,10 +60,7 @@ func narrowRanges(ranges []commonRange, missing []evidence.Loss) (narrowed []com
 
 // computeLosses needs a member's final list only if all others lack some link. own is this member's status.
 func (c *Closer) computeLosses(own *Status) (losses []evidence.Loss, isKnown bool) {
-	var ranges []commonRange
-	for _, loss := range own.MissingLinks {
-		ranges = append(ranges, commonRange{loss, loss.After.Height, loss.LastHeight})
-	}
+	ranges := listRanges(own.MissingLinks)
 	reported, unreported := c.listAwaitedPeers()
 	isKnown = unreported == nil && !own.IsSearching
 	for _, peer := range reported {

@@ -76,10 +76,6 @@ func (c *Closer) listAwaitedPeers() (reported, unreported []int) {
 	return reported, unreported
 }
 
-// ListRecoveryBlockers returns the peers that have sent no status for a recovery, or claim links above this member's heads.
-// It returns nil until the recovery has lasted longer than such states usually do.
-func (c *Closer) ListRecoveryBlockers() []int { return c.recoveryBlockers }
-
 // computeRecovery returns the only one that this member proposes or prepares in the current ballot.
 func (c *Closer) computeRecovery() (_ evidence.Recovery, isKnown bool) {
 	floor, hasFloor := c.computeFloor()
@@ -105,14 +101,10 @@ func (c *Closer) isNearLastFloor(floor uint64) bool {
 
 // prepareRecovery runs once in each ballot, before its proposal.
 func (c *Closer) prepareRecovery() {
-	floor, _ := c.computeFloor()
+	floor, hasFloor := c.computeFloor()
 	c.hasPostdatedLinks = c.isNearLastFloor(floor) && c.HasPostdatedLinks()
 	c.computeRecovery() // It starts the fetches for the bounds of the losses.
-	if c.recoveryBlockers = nil; c.isRecovering() && c.now.Counter-c.sealedAt >= lossStatementLifetimes*c.Roster.Limits.BlockLifetime {
-		reported, unreported := c.listAwaitedPeers()
-		claimants := slices.DeleteFunc(reported, func(peer int) bool { return !c.mayHaveDeliveredLock(peer) })
-		c.recoveryBlockers = slices.Concat(unreported, claimants)
-	}
+	c.diagnoseRecovery(hasFloor)
 }
 
 // buildRecoveryProposal returns nil if the member cannot propose one.

@@ -45,8 +45,9 @@ type closerDriver struct {
 	hasFailed bool
 	// readyLocks are those of a three-phase epoch, until the closer has them.
 	readyLocks []*evidence.Link
-	// awaitedMembers and recoveryBlockers are the last logged results of the closer's ListAwaitedMembers and ListRecoveryBlockers.
-	awaitedMembers, recoveryBlockers []int
+	// These are the last logged results of the closer's ListAwaitedMembers, ListRecoveryBlockers and ListLossClaimants.
+	awaitedMembers, recoveryBlockers, lossClaimants []int
+	hasLoggedReleases                               bool
 }
 
 func newCloserDriver(node *Node, part *history.Part) *closerDriver {
@@ -116,6 +117,10 @@ func (d *closerDriver) applyInput(input func(closer *epoch.Closer, now epoch.Now
 	input(d.closer, now)
 	d.sealIfDue()
 	output, decision := d.closer.TakeOutput(), d.closer.GetDecision()
+	if decision != nil {
+		d.node.logChangedMembers(&d.lossClaimants, d.closer.ListLossClaimants(), "the recovery has not declared links lost that only "+
+			"these members claim: if they never supply them, write ORIGIN again, and name them in restore_without")
+	}
 	if isStored = d.storeReport(); isStored {
 		d.sendMessages(output.Messages)
 	}
@@ -261,8 +266,13 @@ func (d *closerDriver) runTick() (isStored bool) {
 		closer.Tick(now, chains)
 		d.node.logChangedMembers(&d.awaitedMembers, closer.ListAwaitedMembers(), "a faulty sender has signed conflicting ready entries: "+
 			"if the upgrade does not end, start these members, or name them in restore_without")
-		d.node.logChangedMembers(&d.recoveryBlockers, closer.ListRecoveryBlockers(), "members take no part in the recovery, or claim "+
-			"links that they have not supplied: if it does not end, start them, or name them in restore_without")
+		d.node.logChangedMembers(&d.recoveryBlockers, closer.ListRecoveryBlockers(), "members take no part in the recovery, still search "+
+			"their files, or claim links that they have not supplied: if it does not end, start them, or name them in restore_without")
+		if closer.MayAwaitOtherRelease() && !d.hasLoggedReleases {
+			d.hasLoggedReleases = true
+			d.node.logger.Warn("the recovery gives up unconfirmed links, which earlier releases refuse: " +
+				"if it does not end, run this release at all members")
+		}
 	})
 }
 
