@@ -255,3 +255,13 @@ func TestRateLimitsPublishesAndRefusalsAreAudited(t *testing.T) {
 	}
 	expectEqual(t, "the log has a secret", bytes.Contains(text, []byte("-token")), false)
 }
+
+// The web page relies on this.
+func TestCursorOfAStreamIsAPageToken(t *testing.T) {
+	f := startFixture(t).deliverSample()
+	cursor := f.openStream("from=now").readProgress().Cursor
+	f.deliverTexts(1, "", "next")
+	page := decodeResponse[client.Page](f.sendRequest("GET /v1/bulletins?page_token="+cursor, "").requireStatus(200))
+	expectEqual(t, "record count", len(page.Records), 1)
+	expectEqual(t, "body", string(page.Records[0].Body), "next")
+}

@@ -2,11 +2,13 @@ package web
 
 import (
 	"cmp"
+	"fmt"
 	"net/http"
 	"slices"
 	"strconv"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/hillcrest-clearing/quorate/client"
 	"github.com/hillcrest-clearing/quorate/evidence"
@@ -27,12 +29,18 @@ func startNodeWithReadTopics(t *testing.T) *fakeNode {
 		var isLive bool
 		node.updateState(func() { isLive = node.status.Health.Live })
 		switch {
+		case request.URL.Path == "/v1/stream":
+			node.updateState(func() { fmt.Fprintf(response, `{"progress":{"cursor":"%d"}}`+"\n", len(node.records)) })
+			_ = http.NewResponseController(response).Flush()
+			<-request.Context().Done()
 		case !strings.HasPrefix(request.URL.Path, "/v1/bulletins"):
 			return false
 		case request.URL.Path != "/v1/bulletins":
 			response.WriteHeader(http.StatusForbidden)
 		case !isLive && request.FormValue("allow_stale") != "true":
 			writeProblem(response, client.CodeNoQuorum)
+		case request.FormValue("order") == "":
+			return false
 		default:
 			search(response, request)
 		}
@@ -95,4 +103,22 @@ func TestFeedOfATokenWithReadTopicsReportsAPartialAnswer(t *testing.T) {
 	})
 	page.waitForValue(listedReferences, "2,1")
 	page.waitForValue(isNoticeHidden, "false")
+}
+
+func TestUnreadableBulletinsCauseNoSearch(t *testing.T) {
+	node := startNodeWithReadTopics(t)
+	node.publishNumberedBodies(1)
+	page := openDashboard(t, node)
+	for range 3 {
+		calls := node.getQueryCalls()
+		node.updateState(func() { node.status.Senders[1].DeliveredSequence++ })
+		for node.getQueryCalls() == calls && page.ctx.Err() == nil {
+			time.Sleep(20 * time.Millisecond)
+		}
+	}
+	node.publishNumberedBodies(1)
+	page.waitForValue(listedReferences, "2,1")
+	if calls := node.getQueryCalls(); strings.Count(calls, "order=time_desc") != 2 {
+		t.Errorf("queries are %q, expected 2 searches", calls)
+	}
 }

@@ -58,11 +58,20 @@ export class Client {
   }
 
   /**
+   * Returns a page token after all delivered bulletins: the cursor in the first line of a stream.
+   * @returns {Promise<string>}
+   */
+  async getEndToken() {
+    const response = await this.#sendRequest("v1/stream?from=now", RESPONSE_TIMEOUT_MS, true);
+    return JSON.parse((await response.text()).split("\n", 1).join()).progress.cursor;
+  }
+
+  /**
    * @param {string} path
    * @param {number} timeoutMs
    */
-  async #sendRequest(path, timeoutMs) {
-    const response = await fetchWholeResponse(path, { Authorization: `Bearer ${this.#token}` }, timeoutMs);
+  async #sendRequest(path, timeoutMs, isStream = false) {
+    const response = await fetchWholeResponse(path, { Authorization: `Bearer ${this.#token}` }, timeoutMs, isStream);
     if (response.ok) return response;
     throw new Problem(response.status, await response.json().catch(() => ({})));
   }
@@ -73,8 +82,9 @@ export class Client {
  * @param {string} path
  * @param {HeadersInit} headers
  * @param {number} timeoutMs
+ * @param {boolean} isStream True to end the body once it has a complete line.
  */
-async function fetchWholeResponse(path, headers, timeoutMs) {
+async function fetchWholeResponse(path, headers, timeoutMs, isStream) {
   const controller = new AbortController();
   const startTimer = () => setTimeout(() => controller.abort(), timeoutMs);
   let timer = startTimer();
@@ -89,6 +99,7 @@ async function fetchWholeResponse(path, headers, timeoutMs) {
       const { done: isDone, value: chunk } = await reader.read();
       if (isDone) return new Response(new Blob(chunks), response);
       chunks.push(chunk);
+      if (isStream && chunk.includes("\n".charCodeAt(0))) await reader.cancel();
     }
   } catch (cause) {
     throw new Error(controller.signal.aborted ? "the node does not answer in time" : "the node is unreachable", { cause });

@@ -46,6 +46,8 @@ export class Feed {
   #lacksSkipped = false;
   /** The number of the oldest rows in which bulletins below a lost one may belong. */
   #uncertainRowCount = 0;
+  /** With read topics, a page token before which the list reflects all bulletins, or the empty string. */
+  #endToken = "";
   #isLoading = false;
   #isPaused = false;
   #isConnected = true;
@@ -166,11 +168,15 @@ export class Feed {
   }
 
   /**
-   * Returns a function that makes the list equal to the result of a search. A token with read topics cannot follow sequences.
+   * Returns a function that makes the list equal to the result of a search, unless it is already.
+   * A token with read topics cannot follow sequences.
    * @param {NodeStatus} status
    * @param {boolean} isRestart
    */
   async #searchNewest(status, isRestart) {
+    if (!isRestart && !(await this.#mayHaveNewBulletins())) return undefined;
+    // Without a token, as at the node's limit of streams, each update searches.
+    const endToken = status.health.live ? await this.#client.getEndToken().catch(() => "") : "";
     // allow_stale makes a node without a quorum answer at once.
     const parameters = new URLSearchParams({ order: "time_desc", allow_stale: "true" });
     const lastItem = isRestart ? null : this.#list.children.item(MAX_BULLETIN_COUNT - 1);
@@ -182,9 +188,19 @@ export class Feed {
     while (query.hasMore && bulletins.length < MAX_BULLETIN_COUNT) bulletins.push(...(await query.loadResults()));
     return () => {
       this.#replaceBulletins(bulletins);
+      this.#endToken = endToken;
       this.#lacksSkipped = query.mayBePartial && (!query.hasLost || status.storage.unfetched_count > 0);
       this.#uncertainRowCount = query.hasLost ? MAX_BULLETIN_COUNT : 0;
     };
+  }
+
+  /** Returns false if the node has no readable bulletin after #endToken. */
+  async #mayHaveNewBulletins() {
+    if (!this.#endToken) return true;
+    const parameters = new URLSearchParams({ page_token: this.#endToken, limit: "1", allow_stale: "true" });
+    // A search is the remedy for an invalid token, and reports any other error.
+    const page = await this.#client.queryBulletins(parameters).catch(() => undefined);
+    return !page || page.bulletins.length > 0 || Boolean(page.next_page_token);
   }
 
   /**
