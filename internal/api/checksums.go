@@ -146,10 +146,7 @@ func (c *checksumCheck) compareRecords(ctx context.Context) error {
 	}
 	ctx, cancel := context.WithTimeout(ctx, positionCheckTimeout)
 	defer cancel()
-	var records map[int]evidence.Record
-	if c.server.follower == nil {
-		records = c.server.getBackend().FetchRecords(ctx, unreadable)
-	}
+	records := c.server.getSource().FetchRecords(ctx, unreadable)
 	for _, sender := range slices.Sorted(maps.Keys(unreadable)) {
 		if record, isFetched := records[sender]; isFetched {
 			if err := c.compareChecksum(sender, summarizeRecord(&record)); err != nil {

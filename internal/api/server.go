@@ -35,6 +35,7 @@ type Source interface {
 	WaitUntilComplete(ctx context.Context) (evidence.Time, error)
 	CollectCheckpoint(ctx context.Context) (*evidence.Checkpoint, error)
 	FindCheckpoint(ctx context.Context, search checkpoint.Search) (*evidence.Checkpoint, *history.Part)
+	FetchRecords(ctx context.Context, sequences map[int]uint64) map[int]evidence.Record
 	GetHistory() *history.History
 	// GetRosterFile returns the last epoch of the history, with the addresses that the operator has set.
 	GetRosterFile() *evidence.RosterFile
@@ -49,7 +50,6 @@ type Backend interface {
 	Publish(ctx context.Context, contents []evidence.Content, notAfters ...evidence.Time) ([]publish.Result, error)
 	IsPending(id string) (bool, error)
 	FindSkippedRecord(ctx context.Context, id string) (*evidence.Record, error)
-	FetchRecords(ctx context.Context, sequences map[int]uint64) map[int]evidence.Record
 	IsOverloaded(client *publish.Client) bool
 	GetStatus() node.Status
 	ApplyRoster(ctx context.Context, file *evidence.RosterFile) error

@@ -103,6 +103,7 @@ func (h *History) openPart(next *epochs, file *evidence.RosterFile) error {
 	options := GetStoreOptions(h.options, h.owner, file)
 	if file.Roster.Epoch > 1 {
 		first := next.parts[0]
+		options.Scheduler = first.Store.GetScheduler()
 		options.PrepareWrites = func() error { return h.prepareLaterWrites(first) }
 	}
 	opened, err := store.Open(options)

@@ -88,7 +88,7 @@ func (n *Node) FindSkippedRecord(ctx context.Context, id string) (*evidence.Reco
 	var record *evidence.Record
 	fetch := &wire.Fetch{SizeShift: wire.MaxSizeShift, Heights: heights}
 	_, err = n.backfiller.fetchExpectedChains(ctx, part, fetch, func(link evidence.Delivery) bool {
-		record = findRecord(roster, link.Link, match.Sequence)
+		record = history.FindRecord(roster, link.Link, match.Sequence)
 		return record != nil && record.Digest == match.Digest
 	})
 	if err != nil {

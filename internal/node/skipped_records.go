@@ -49,7 +49,7 @@ func (s *skippedSearch) getFetchHeight() uint64 {
 func (s *skippedSearch) addLinks(roster *evidence.Roster, links map[evidence.Digest]evidence.Delivery) *evidence.Record {
 	previousHeight := s.next.Height
 	for link, exists := links[s.next.Digest]; exists; link, exists = links[s.next.Digest] {
-		if record := findRecord(roster, link.Link, s.sequence); record != nil {
+		if record := history.FindRecord(roster, link.Link, s.sequence); record != nil {
 			return record
 		}
 		s.next = evidence.Position{Height: link.Ready.Height - 1, Digest: link.Ready.Predecessor}

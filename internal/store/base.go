@@ -161,7 +161,7 @@ func (s *Store) openOlderStore(archive *archive) error {
 func (s *Store) openChildStore(path, suffix string, archive *archive) (*Store, error) {
 	return openStore(Options{
 		Directory: path + suffix, Roster: s.roster, Rosters: s.rosters, Self: s.self, StartSequences: s.starts, FS: s.directory.fs,
-		Logger: s.logger, Retention: s.retention.Retention, IsCopy: s.isCopy,
+		Logger: s.logger, Retention: s.retention.Retention, IsCopy: s.isCopy, Scheduler: s.scheduler,
 		parent: &identity{
 			store: s, seed: archive.seed, initialHistory: archive.initialHistory, base: archive.progress.base, suffix: suffix,
 		},

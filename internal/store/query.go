@@ -31,7 +31,7 @@ type Page struct {
 
 // GetScheduler returns the scheduler that all readers of the store share. A read takes
 // time slices for the task of its context, and leaves it the last one.
-func (s *Store) GetScheduler() *timeslice.Scheduler { return &s.scheduler }
+func (s *Store) GetScheduler() *timeslice.Scheduler { return s.scheduler }
 
 // acquireSlice precedes each step of a read. The caller must not hold archiveMutex.
 func acquireSlice(ctx context.Context) error {

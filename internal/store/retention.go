@@ -168,6 +168,7 @@ func (a *archive) readMatchingLink(ordinal uint64, isMatch func(evidence.Deliver
 	if a.periodFiles == nil {
 		return evidence.Delivery{}, nil, errNoDirectory
 	}
+	defer a.scheduler.BeginRemoteRead()()
 	segment, err := a.periodFiles.ReadSegment(ordinal, func(link evidence.Delivery) error {
 		if !isMatch(link) {
 			return errOtherLinks

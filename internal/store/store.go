@@ -39,6 +39,8 @@ type Options struct {
 	IsCopy bool
 	// PrepareWrites, if not nil, precedes the first write of each recovery. Its error is that of an unwritable disk.
 	PrepareWrites func() error
+	// Scheduler is that of the store's readers. nil selects a new one.
+	Scheduler *timeslice.Scheduler
 
 	// parent is not nil for an older store.
 	parent *identity
@@ -68,6 +70,7 @@ type environment struct {
 	directory directory
 	logger    *slog.Logger
 	tuning    tuning
+	scheduler *timeslice.Scheduler
 
 	damage             damageTracker
 	damageLogLimit     ratelimit.Limiter
@@ -124,7 +127,6 @@ type Store struct {
 	backfill backfill
 	suspects suspectLinks
 
-	scheduler   timeslice.Scheduler
 	deliveries  changeSignal
 	timeFloor   atomic.Int64
 	commitCount atomic.Uint64
@@ -145,6 +147,7 @@ func openStore(options Options, tuning tuning) (*Store, error) {
 		directory:          directory{fs: cmp.Or(options.FS, disk.OS), path: options.Directory},
 		logger:             cmp.Or(options.Logger, slog.New(slog.DiscardHandler)),
 		compactionRequests: make(chan struct{}, 1),
+		scheduler:          cmp.Or(options.Scheduler, new(timeslice.Scheduler)),
 		isCopy:             options.IsCopy,
 		retention:          retentionState{Retention: options.Retention}, omitsOlderLinks: options.OmitsOlderLinks, parent: options.parent,
 	}}

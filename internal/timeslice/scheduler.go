@@ -24,6 +24,8 @@ const (
 	liveBurst = burst * time.Duration(classCount)
 	// maxSliceCost bounds the charge for one slice, which a pause of the process can stretch without limit.
 	maxSliceCost = 100 * Duration
+	// maxExpiredCount bounds the tasks that wait for remote reads beside the running one, and so their memory.
+	maxExpiredCount = 64
 )
 
 // Class is a kind of read. The classes that have waiting tasks get equal parts of the time.
@@ -49,6 +51,9 @@ type Scheduler struct {
 	running      *Task
 	runningClass Class
 	waiting      []*Task
+	// grantCount identifies the slice of running. expiredCount counts the tasks with isExpired.
+	grantCount   uint64
+	expiredCount int
 	// runningLive holds the second slice, so that live streams need not wait for a task that the
 	// disk or the operating system has stalled. Beyond liveBucket they share the first slice.
 	runningLive *Task
@@ -80,18 +85,45 @@ func (s *Scheduler) enqueueTask(task *Task) {
 	s.grantSlices()
 }
 
+// BeginRemoteRead precedes a read that can stall while the local disk works, such as one of a bucket. Call end after it.
+// If the read and the running slice last for maxSliceCost, that slice expires, so that other tasks need not wait for the read.
+func (s *Scheduler) BeginRemoteRead() (end func()) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	grantCount := s.grantCount
+	timer := time.AfterFunc(maxSliceCost, func() {
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		if task := s.running; task != nil && s.grantCount == grantCount && s.expiredCount < maxExpiredCount {
+			task.isExpired = true
+			s.expiredCount++
+			s.endSlice(task, maxSliceCost)
+		}
+	})
+	return func() { timer.Stop() }
+}
+
 // removeTask ends the wait or the slice of task, which has cost cost.
 func (s *Scheduler) removeTask(task *Task, cost time.Duration) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if s.running != task && s.runningLive != task {
-		s.waiting = slices.DeleteFunc(s.waiting, func(waiting *Task) bool { return waiting == task })
-		return
-	}
 	select {
 	case <-task.granted: // The task gave up at the moment of its grant.
 	default:
 	}
+	switch {
+	case task.isExpired:
+		task.isExpired = false
+		s.expiredCount--
+	case s.running == task || s.runningLive == task:
+		s.endSlice(task, cost)
+	default:
+		s.waiting = slices.DeleteFunc(s.waiting, func(waiting *Task) bool { return waiting == task })
+	}
+}
+
+// endSlice charges cost for the slice of task, which is running or runningLive, and grants the next.
+func (s *Scheduler) endSlice(task *Task, cost time.Duration) {
 	now, scaledCost := time.Since(s.startedAt), cost*processorDivisor/time.Duration(min(task.processorCount, processorDivisor))
 	s.bucket.Charge(now, scaledCost)
 	if s.running == task {
@@ -139,6 +171,7 @@ func (s *Scheduler) grantSlice() {
 		s.usedTimes[class] = max(s.usedTimes[class], s.usedTimes[selected])
 	}
 	s.running, s.runningClass = firstTasks[selected], selected
+	s.grantCount++
 	index := slices.Index(s.waiting, s.running)
 	s.waiting = slices.Delete(s.waiting, index, index+1)
 	s.running.granted <- s.bucket.GetDelay(time.Since(s.startedAt), burst)

@@ -162,3 +162,22 @@ func TestLiveStreamsStayWithinTheLimitAndLeaveOthersTheirPart(t *testing.T) {
 		}
 	}
 }
+
+func TestStalledRemoteReadsPassOnTheirSlicesUpToALimit(t *testing.T) {
+	runLoad(t, time.Hour, func(l *load) {
+		for range 2 { // The second pass shows that released tasks no longer count.
+			ctx, cancel := context.WithTimeout(l.ctx, time.Minute)
+			var holders []*Task
+			for task := l.newTask(Stream, 4, 1); task.AcquireSlice(ctx) == nil; task = l.newTask(Stream, 4, 1) {
+				holders = append(holders, task)
+				l.scheduler.BeginRemoteRead()
+			}
+			if cancel(); len(holders) != maxExpiredCount+1 {
+				l.t.Errorf("%d tasks have begun a read, expected %d", len(holders), maxExpiredCount+1)
+			}
+			for _, task := range holders {
+				task.ReleaseSlice()
+			}
+		}
+	})
+}

@@ -20,6 +20,8 @@ type Task struct {
 	isLive bool
 	// ticket orders the tasks by the start of their wait. It outlasts a wait that was given up, and is 0 after a grant.
 	ticket uint64
+	// isExpired is true if the scheduler has passed on the slice that the task has not released yet. The scheduler's mutex guards it.
+	isExpired bool
 	// startedAt is zero unless the task holds the slice.
 	startedAt time.Time
 	extraCost time.Duration
