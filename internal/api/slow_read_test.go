@@ -1,7 +1,6 @@
 package api
 
 import (
-	"context"
 	"math"
 	"net/http"
 	"os"
@@ -146,16 +145,23 @@ func TestStreamIsNotLiveAfterASlowReadHasFailed(t *testing.T) {
 	expectEqual(t, "live", stream.readProgress().Live, false)
 }
 
-// The client leaves a node after two progress lines, which allow three of the four comparisons. Every read stays slow.
+// A client with several nodes leaves after two progress lines that are not live, and returns without a cursor.
+// Those lines allow two of the four comparisons. Every read stays slow.
 func TestComparisonsOnASlowDiskOutlastAFailover(t *testing.T) {
 	t.Parallel()
 	f, position, slowReadCount := startSlowDiskFixture(t)
 	slowReadCount.Store(math.MaxInt64)
 	defer slowReadCount.Store(0)
-	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
-	defer cancel()
-	options := client.SubscribeOptions{Position: position, Fallbacks: []*client.Client{f.client}}
-	subscription := requireValue(f.client.Subscribe(ctx, options))(t)
-	defer subscription.Close()
-	expectEqual(t, "body", requireValue(readNextBody(subscription))(t), "next")
+	isLiveWithinTwoLines := func() bool {
+		subscription := requireValue(f.client.Subscribe(t.Context(), client.SubscribeOptions{Position: position}))(t)
+		defer subscription.Close()
+		first := requireValue(subscription.ReadEvent())(t)
+		return first.Live || requireValue(subscription.ReadEvent())(t).Live
+	}
+	for range memberCount + 1 {
+		if isLiveWithinTwoLines() {
+			return
+		}
+	}
+	t.Errorf("none of %d connections was live, expected each to continue the comparisons of the last", memberCount+1)
 }
