@@ -86,6 +86,7 @@ func parseRosterFile(data []byte, checkEpoch func(*RosterFile) error) (*RosterFi
 	if err := unmarshalRoster(data, &document); err != nil {
 		return nil, describeRosterError(data, err)
 	}
+	const retainedTableEpochCount = 2
 	var predecessor *RosterFile
 	for index := range document.Predecessors {
 		var err error
@@ -94,6 +95,10 @@ func parseRosterFile(data []byte, checkEpoch func(*RosterFile) error) (*RosterFi
 		}
 		if err != nil {
 			return nil, fmt.Errorf("/predecessors/%d: %w", index, err)
+		}
+		// Anyone can write many epochs with new keys, whose tables are far larger than their text. A later use builds them again.
+		if closed := predecessor.FindEpoch(predecessor.Roster.Epoch - retainedTableEpochCount); closed != nil {
+			closed.Roster.nodeKeys = newKeyTables(closed.Roster.Members)
 		}
 	}
 	file, err := decodeRoster(predecessor, &document.RosterJSON, true)

@@ -2,6 +2,7 @@ package evidence_test
 
 import (
 	"bytes"
+	"runtime"
 	"strings"
 	"testing"
 
@@ -89,4 +90,23 @@ func TestEpochsOfAnotherGroupAreNotDecoded(t *testing.T) {
 	checkErrorContains(t, err, "of another cluster")
 	_, err = trusted.VerifyProof(bytes.Replace(proof, []byte(`"epoch": 101`), []byte(`"epoch": 102`), 1))
 	checkErrorContains(t, err, "of another cluster")
+}
+
+// A reader without a trusted roster decodes every epoch. The 600 keys that sign the closings have over 18 MiB of tables.
+func TestParsedEpochsRetainNoKeyTables(t *testing.T) {
+	foreign := testroster.NewFirstEpoch(4)
+	for range 200 {
+		foreign = foreign.Adopt(foreign.NewSuccessor(nil, []string{"node-0", "node-1", "node-2"}), foreign.GetStartHeads(), startTime)
+	}
+	text := requireValue(foreign.File.Encode())
+	var before, after runtime.MemStats
+	runtime.GC()
+	runtime.ReadMemStats(&before)
+	file := requireValue(evidence.ParseRosterFile(text))
+	runtime.GC()
+	runtime.ReadMemStats(&after)
+	if size := int64(after.HeapAlloc) - int64(before.HeapAlloc); size > 8*int64(len(text)) {
+		t.Errorf("the file of %d bytes retains %d, expected at most 8 times its size", len(text), size)
+	}
+	requireSuccess(file.Verify())
 }

@@ -129,3 +129,16 @@ func TestVerifiersAgreeOnAlteredRosters(t *testing.T) {
 		}
 	}
 }
+
+// JSON.parse takes several hundred bytes for each distinct name.
+func TestSecondVerifierRefusesManyNamesBeforeItParses(t *testing.T) {
+	t.Parallel()
+	document := []byte(`{"format":"quorate-proof","format_version":2`)
+	for index := range 100_000 {
+		document = append(document, `,"name-number-`+strconv.Itoa(index)+`" :0`...)
+	}
+	output, exitCode := runNode(t, "../verifier/verify.mjs", vectorRosterPath, writeTemporaryFile(t, append(document, '}')))
+	if exitCode != 1 || !bytes.Contains(output, []byte("more distinct names")) {
+		t.Errorf("exit code is %d, expected 1 for the count of names: %.200s", exitCode, output)
+	}
+}

@@ -238,9 +238,12 @@ function parseDocument(file, versions) {
   const bytes = convertToUtf8(file);
   const text = new TextDecoder().decode(bytes);
   // JSON.parse takes about 50 bytes for each value. Apart from headers, valid text has far fewer than one in 12 bytes.
+  // Each distinct name takes far more, and only the at most 4,096 headers have names that the format does not define.
   let separatorCount = 0;
-  for (const [token] of text.matchAll(/"[^"\\]*(?:\\.[^"\\]*)*"?|[[{,]/g)) {
-    check(token[0] === '"' || ++separatorCount <= bytes.length / 12 + 2 ** 16, "document has more values than a valid one of its size");
+  const distinctNames = new Set();
+  for (const [, string, colon] of text.matchAll(/("[^"\\]*(?:\\.[^"\\]*)*"?)(\s*:)?|[[{,]/g)) {
+    check(string !== undefined || ++separatorCount <= bytes.length / 12 + 2 ** 16, "document has more values than a valid one of its size");
+    check(colon === undefined || distinctNames.add(string).size <= 2 ** 16, "document has more distinct names than a valid one");
   }
   let document;
   try {

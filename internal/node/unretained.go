@@ -31,8 +31,8 @@ func (f *successorFetcher) fetchLaterRecovery(ctx context.Context, peer int, add
 	if err != nil || len(text) == 0 {
 		return
 	}
-	rival, err := evidence.ParseRosterFile(text)
-	if err != nil || rival.Verify() != nil || rival.GetAdopted() != rival {
+	rival, err := own.ParseGroupFile(text)
+	if err != nil || rival.GetAdopted() != rival {
 		return
 	}
 	last := f.node.history.GetLastPart()
