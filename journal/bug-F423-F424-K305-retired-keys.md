@@ -9,7 +9,7 @@ and `subscribe --roster` deliver forged bulletins, although they had the current
 
 **Fix.** `Pinned` requires that each chain of every other part ends at the head of a trusted closing. `upstream.Connection.FetchLinks` passes each reply to
 `chainproof.Tracer`, which follows predecessor digests down from the closing, a declared loss or a stored link. A follower serves no read until its chains of such an
-epoch reach the closing. That also covers links that it stored under an earlier release, or before it knew of the retirement (K305, for followers).
+epoch reach the closing. That also covers links that it stored under an earlier release, or before it knew of the retirement (K305, for followers; [members](bug-K305-stored-links-of-members.md) prove theirs).
 
 | Option | Why not |
 | --- | --- |
@@ -25,7 +25,6 @@ its last bulletin of an epoch that has neither checkpoint, or if it has bulletin
 
 - K305: retired keys can choose the release time of a genuine link. No digest, closing or checkpoint covers a confirmation, and members hold different votes,
   so a forged certificate looks like a second honest one. A pinned checkpoint could bound it only to a minute, and not in a proof.
-  A member's links from a release before K32's fix are still served until its chain meets the closing.
 - After an unmarked rollback (F3), the discarded branch has valid certificates in an open epoch. A follower now compares a reply with the attested digest before it
   stores it, as a subscription did. A branch that ends below the attested head still passes. A trace from the attested heads would refuse it. But every catch-up would
   then wait for a read of the whole remaining epoch before its first record, and would stop at every upstream of the previous release.

@@ -21,6 +21,6 @@ A trace starts only once all but `f` peers have replied without `f+1` equal dige
 **Cost.** With `f+1` holders, one query to all peers for each reply. With one holder, a chain of 200,000 links took 495,706 reads, of which the test repeats some. No time was measured.
 
 **Limits.** A link's digest covers its content and stamp, but not its confirmation, so leaked keys can still choose the release time of a genuine link, as in any unpinned evidence.
-Links that an earlier release fetched are not checked again; a chain that contradicts the closing at its end is refused, as before.
+Links that an earlier release fetched are [proven later](bug-K305-stored-links-of-members.md).
 
 **Tests.** `internal/chainproof`, and `TestClosedEpochServesNoLinkThatLeakedKeysConfirm` in `node`, both of whose cases serve the forged bulletin without the filter.

@@ -90,6 +90,13 @@ func (s *Server) planExport(ctx context.Context, query *parameters) (*exportPlan
 			return nil, toStorageProblem(fmt.Errorf("prove_complete needs all bulletins between the enclosing checkpoints: %w", err))
 		}
 	}
+	for index, part := range plan.parts {
+		for _, sequences := range plan.listStoredRanges(index) {
+			if err := part.CheckChain(sequences.Sender); err != nil {
+				return nil, toStorageProblem(err)
+			}
+		}
+	}
 	gaps := slices.DeleteFunc(s.history.ListGaps(), func(gap *history.Gap) bool {
 		return gap.Epoch >= roster.Epoch || !senders[gap.SenderIndex] || intersectRanges(bounds, gap.First, gap.Last).GetCount() == 0 ||
 			!gap.IsLossFor(query.readText("sender") != "", 0) || !gap.MayMatch(store.Filter{Range: plan.common.TimeRange})

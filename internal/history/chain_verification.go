@@ -81,13 +81,18 @@ func (p *Part) setChainErrors(failures chainErrors) {
 	p.chainErrors.Store(&failures)
 	p.revision.Add(1)
 	for member, err := range failures {
-		if previous, isKnown := known[member]; p.logger == nil || isKnown && isSame(previous, err) {
-			continue
+		if previous, isKnown := known[member]; !isKnown || !isSame(previous, err) {
+			p.logChainError(member, err)
 		}
-		message := "cannot read the last link of a sender that a closing retains: reads of that epoch wait until it is readable or repaired"
-		if errors.Is(err, errForked) {
-			message = "a closing contradicts this node's chain of a sender: keep a copy of data_dir, and restart with an empty one"
-		}
+	}
+}
+
+func (p *Part) logChainError(member int, err error) {
+	message := "cannot read the last link of a sender that a closing retains: reads of that epoch wait until it is readable or repaired"
+	if errors.Is(err, errForked) {
+		message = "a closing contradicts this node's chain of a sender: keep a copy of data_dir, and restart with an empty one"
+	}
+	if p.logger != nil {
 		p.logger.Error(message, "epoch", p.File.Roster.Epoch, "sender", p.File.Roster.Members[member].Name, "error", err)
 	}
 }
@@ -102,13 +107,18 @@ func (p *Part) getChainErrors() chainErrors {
 // checkChains returns the error of a read of p that selects sender, or all senders if that is nil.
 // No read may serve or skip the records of a chain that is not known to be the group's.
 func (p *Part) checkChains(sender *int) error {
-	for member, err := range p.getChainErrors() {
-		if sender == nil || *sender == p.senders[member] {
-			return fmt.Errorf("this node's chain of %s in epoch %d: %w", p.File.Roster.Members[member].Name, p.File.Roster.Epoch, err)
+	for _, failures := range []chainErrors{p.getChainErrors(), p.getUnprovenChains()} {
+		for member, err := range failures {
+			if sender == nil || *sender == p.senders[member] {
+				return fmt.Errorf("this node's chain of %s in epoch %d: %w", p.File.Roster.Members[member].Name, p.File.Roster.Epoch, err)
+			}
 		}
 	}
 	return nil
 }
+
+// CheckChain is checkChains for a caller that reads the links of member from p.Store.
+func (p *Part) CheckChain(member int) error { return p.checkChains(&p.senders[member]) }
 
 // CompareHeads returns the store's heads, with zero for each chain that the closing decides,
 // and the members whose chain it contradicts. A chain that ends below the closing's head is undecided.
@@ -121,7 +131,7 @@ func (p *Part) CompareHeads() (undecided []evidence.Head, forkedMembers []int) {
 		if undecided[member].Height >= end.Height {
 			undecided[member] = evidence.Head{}
 		}
-		if errors.Is(p.getChainErrors()[member], errForked) {
+		if errors.Is(p.getChainErrors()[member], errForked) || errors.Is(p.getUnprovenChains()[member], errForked) {
 			forkedMembers = append(forkedMembers, member)
 		}
 	}

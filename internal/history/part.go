@@ -40,7 +40,11 @@ type Part struct {
 	// verifiedHeads is nil, or the content of verifiedHeadsName. It requires progressMutex.
 	verifiedHeads []evidence.Digest
 	chainErrors   atomic.Pointer[chainErrors]
-	// revision increases after each change of end or chainErrors.
+	// unprovenChains is nil before RequireChainProofs. Its values are errUnproven or errForked.
+	unprovenChains atomic.Pointer[chainErrors]
+	// unprovenChainsText is the content of unprovenChainsName.
+	unprovenChainsText []byte
+	// revision increases after each change of end, chainErrors or unprovenChains.
 	revision atomic.Uint64
 	logger   *slog.Logger
 }
@@ -101,6 +105,9 @@ func (p *Part) updateProgress() {
 	failures, hasChains := p.verifyChains(heads), make([]bool, len(heads))
 	for member, head := range heads {
 		hasChains[member] = head.Height >= ends[member].Height && failures[member] == nil
+	}
+	if unproven := p.getUnprovenChains(); len(unproven) > 0 {
+		p.setUnprovenChains(unproven)
 	}
 	p.hasOwnChain.Store(p.self == store.NoMember || hasChains[p.self])
 	p.Store.SetFinished(!slices.Contains(hasChains, false))

@@ -9,6 +9,9 @@ import (
 // ListTrustedLinks returns links of member that the store or the later rosters name. One is near height, if the store has one above it.
 func (p *Part) ListTrustedLinks(ctx context.Context, member int, height uint64) []evidence.Position {
 	head, reader := p.Store.GetHead(member), p.Store.NewLinkReader()
+	if p.getUnprovenChains()[member] != nil && head.Height < p.GetRetainedHeads()[member].Height {
+		head = evidence.Head{} // No stored link is proven.
+	}
 	trusted := []evidence.Position{head.Position}
 	for distance := uint64(1); height+distance <= head.Height; distance *= 2 {
 		if link, err := reader.ReadLink(ctx, member, height+distance); err == nil {

@@ -97,6 +97,11 @@ func newBackfiller(node *Node) *backfiller {
 	}
 	created.prover, created.proofSupplier = chainproof.NewProver(node.roster, maxBackfillTimeout), newSupplier(node)
 	created.proofEpochs = newProofEpochs(node.history.ListParts(), created.sendProofQuery)
+	for _, part := range node.history.ListParts() {
+		if node.pinLogs[part.File.Roster.Epoch].RequiresProofs() {
+			part.RequireChainProofs()
+		}
+	}
 	created.hasDeferredSupply = make([]atomic.Bool, node.roster.GetMemberCount())
 	created.longRuns = newRunFetcher(node)
 	created.skipped = newSkippedFinder(node)
@@ -115,6 +120,7 @@ func (b *backfiller) runTasks(ctx context.Context) {
 	tasks.Go(func() { b.rounds.runFetches(ctx) })
 	tasks.Go(func() { b.longRuns.runDownloads(ctx) })
 	tasks.Go(func() { b.runOlderHeadChecks(ctx) })
+	tasks.Go(func() { b.runStoredChainProofs(ctx) })
 	b.ids.runQueries(ctx)
 	tasks.Wait()
 }

@@ -30,6 +30,19 @@ func newProofEpochs(parts []*history.Part, send SendFunc) map[*history.Part]*cha
 	return epochs
 }
 
+// runStoredChainProofs pauses between its searches, so that a chain that no peer proves cannot stop the fetches.
+func (b *backfiller) runStoredChainProofs(ctx context.Context) {
+	for wait.ForPeriod(ctx, maintenanceInterval) {
+		for part, epoch := range b.proofEpochs {
+			part.ProveChains(func(heights map[int]uint64) map[int]evidence.Digest {
+				searchContext, cancel := context.WithTimeout(ctx, 2*maintenanceInterval)
+				defer cancel()
+				return b.prover.FindDigests(searchContext, epoch, heights)
+			})
+		}
+	}
+}
+
 // runOlderHeadChecks pauses between its searches, so that a faulty peer's contradiction cannot stop the fetches.
 func (b *backfiller) runOlderHeadChecks(ctx context.Context) {
 	traced := newProofEpochs(b.node.history.ListParts(), b.sendProofQuery)

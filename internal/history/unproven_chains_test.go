@@ -1,0 +1,53 @@
+package history
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/hillcrest-clearing/quorate/evidence"
+	"github.com/hillcrest-clearing/quorate/internal/store"
+)
+
+func TestShortChainIsRefusedUntilItsProofIsStored(t *testing.T) {
+	t.Parallel()
+	f, directory := newForkFixture(t), t.TempDir()
+	f.reopenOnDisk(t, directory, f.epoch.File)
+	if err := f.GetLastPart().Store.Commit([]store.Write{{Deliveries: slices.Concat(f.opening, f.halt[:1])}}); err != nil {
+		t.Fatal(err)
+	}
+	heads := f.epoch.GetStartHeads()
+	heads[0] = f.halt[len(f.halt)-1].GetHead()
+	adopted := f.epoch.Adopt(f.epoch.NewSuccessor(nil, nil), heads, now).File
+	restart := func() *Part {
+		f.reopenOnDisk(t, directory, adopted)
+		part := f.ListParts()[0]
+		part.RequireChainProofs()
+		return part
+	}
+	answerWith := func(digest evidence.Digest) FindDigestsFunc {
+		return func(heights map[int]uint64) map[int]evidence.Digest {
+			if heights[0] != f.halt[0].Ready.Height {
+				return nil
+			}
+			return map[int]evidence.Digest{0: digest}
+		}
+	}
+	part := restart()
+	part.ProveChains(func(map[int]uint64) map[int]evidence.Digest { return nil })
+	f.checkReadsFail(t)
+	if trusted := part.ListTrustedLinks(t.Context(), 0, 1); slices.Contains(trusted, f.halt[0].GetHead().Position) {
+		t.Errorf("the trusted links are %v, expected no stored one", trusted)
+	}
+
+	part = restart()
+	part.ProveChains(answerWith(evidence.Digest{1}))
+	f.checkReadsFail(t)
+	if _, forkedMembers := part.CompareHeads(); !slices.Equal(forkedMembers, []int{0}) {
+		t.Errorf("the forked members are %v, expected 0", forkedMembers)
+	}
+
+	restart().ProveChains(answerWith(f.halt[0].Ready.Digest))
+	requireValue(f.GetRecord(0, 1))
+	restart()
+	requireValue(f.GetRecord(0, 1))
+}
