@@ -203,7 +203,8 @@ func (n *Node) openTimekeeper(settings *config.Node) (*timekeeper.Keeper, error)
 		PinLog:        n.pinLogs[n.roster.Epoch],
 		Logger:        n.logger,
 
-		StatePath: filepath.Join(settings.DataDirectory, timekeeper.StateFileName),
+		IsSourceOnHost: settings.GetSourceSettings().IsOnHost(),
+		StatePath:      filepath.Join(settings.DataDirectory, timekeeper.StateFileName),
 	}), nil
 }
 

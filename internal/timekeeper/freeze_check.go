@@ -23,6 +23,8 @@ const (
 	timeQuerySize, timeReplySize = 9, 25
 	// nonceFlagQuerySource in a nonce asks the peer to widen its reply to a new sample of its source.
 	nonceFlagQuerySource uint64 = 1 << 63
+	// nonceFlagQueryOutsideSource asks the same only of a peer whose source is not on its host.
+	nonceFlagQueryOutsideSource uint64 = 1 << 62
 )
 
 const (
@@ -123,7 +125,7 @@ func (k *Keeper) runFreezeCheck(check, previous *freezeCheck) {
 }
 
 // querySourceAndPeers confirms the time with the peers, in case this machine was frozen, and with a source, in case they were too.
-// That is this member's own, or those of the peers if it is silent, wide or in disagreement.
+// That is this member's own, or those of the peers if it is silent, wide, in disagreement or on this host.
 func (k *Keeper) querySourceAndPeers() (Answer, error) {
 	hasFaultBound := k.config.Roster.GetFaultBound() > 0
 	request, isRequested := k.requestSample()
@@ -141,7 +143,11 @@ func (k *Keeper) querySourceAndPeers() (Answer, error) {
 		k.checker.replies[k.config.Self] = evidence.Interval{Earliest: sample.Earliest, Latest: sample.Latest}
 		return k.awaitConfirmation()
 	}
-	answer, err := k.queryPeers(0)
+	var flags uint64
+	if k.config.IsSourceOnHost {
+		flags = nonceFlagQueryOutsideSource
+	}
+	answer, err := k.queryPeers(flags)
 	if err != nil {
 		return Answer{}, err
 	}
@@ -171,7 +177,7 @@ func (k *Keeper) queryPeers(flags uint64) (Answer, error) {
 	checker.wave = queryWave{spareCount: k.computeSpareCount(silentCount)}
 	checker.sample.removeAllPeers()
 	clear(checker.replies)
-	checker.nonce = systemRandom{}.Uint64()&^nonceFlagQuerySource | flags
+	checker.nonce = systemRandom{}.Uint64()&^(nonceFlagQuerySource|nonceFlagQueryOutsideSource) | flags
 	checker.mutex.Unlock()
 	return k.awaitConfirmation()
 }
@@ -299,7 +305,8 @@ func (k *Keeper) computeConfirmedBounds() evidence.Interval {
 func (k *Keeper) handleFreezeMessage(peer int, data []byte) error {
 	switch {
 	case data[0] == kindTimeQuery && len(data) == timeQuerySize:
-		if nonce := binary.BigEndian.Uint64(data[1:]); nonce&nonceFlagQuerySource == 0 {
+		nonce := binary.BigEndian.Uint64(data[1:])
+		if nonce&nonceFlagQuerySource == 0 && (nonce&nonceFlagQueryOutsideSource == 0 || k.config.IsSourceOnHost) {
 			k.sendTimeReply(peer, nonce, 0)
 		} else {
 			// The source's round trip must not delay the connection's other messages.

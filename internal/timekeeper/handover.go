@@ -25,6 +25,7 @@ func (k *Keeper) InheritState(previous *Keeper) {
 	k.node.InheritState(previous.node, now)
 	k.suspendCount, k.sourceError, k.polls = previous.suspendCount, previous.sourceError, previous.polls
 	k.polls.interval = k.config.PollInterval
+	k.requests.suspendedUntil.Store(previous.requests.suspendedUntil.Load())
 	past := pastRounds{roster: previous.config.Roster}
 	past.rounds, past.expiresAt = previous.node.ListRounds(now)
 	k.pastEpochs = slices.DeleteFunc(slices.Concat(previous.pastEpochs, []pastRounds{past}),

@@ -30,6 +30,8 @@ type Config struct {
 	Source                    timesource.Source
 	PollInterval, MaxRoundAge time.Duration
 	MaxDriftPPM               float64
+	// IsSourceOnHost is true if Source is known to freeze together with this machine.
+	IsSourceOnHost bool
 	// Send, Broadcast and GetTimeFloor may be called with the keeper's mutex held, and must not block. Send is called concurrently.
 	Send func(peer int, message []byte) bool
 	// SendSerially is Send, but returns after the write where Send would leave that to another goroutine. The default is Send.

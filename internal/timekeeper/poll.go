@@ -43,6 +43,7 @@ func (k *Keeper) pollSource(ctx context.Context) {
 			k.recordPoll(sample, err, startedAt, isDue)
 		}
 		if !isStalled {
+			k.detectBan(err)
 			k.requests.isSourceResponsive.Store(elapsed <= sampleTimeout && k.allowsOnDemandQuery())
 		}
 		if err == nil {
@@ -57,11 +58,13 @@ func (k *Keeper) pollSource(ctx context.Context) {
 // runOptionalQuery answers the requests of a member with f > 0. Only a kiss-of-death affects the polls.
 func (k *Keeper) runOptionalQuery(ctx context.Context, startedAt time.Duration, queryNumber uint64) {
 	k.requests.budget.Charge(startedAt, demandCost)
+	k.requests.hasQueriedSincePoll = true
 	switch sample, isStalled, err := k.querySource(ctx, sampleTimeout); {
 	case err == nil:
 		k.requests.publishSample(sample, queryNumber)
 	case errors.Is(err, timesource.ErrRateLimited), errors.Is(err, timesource.ErrDenied):
 		k.recordPoll(sample, err, startedAt, false)
+		k.detectBan(err)
 		k.requests.isSourceResponsive.Store(false)
 	case isStalled:
 		wait.SendSignal(k.requests.signal)

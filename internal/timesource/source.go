@@ -5,6 +5,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net"
+	"net/url"
 	"strings"
 	"time"
 
@@ -48,6 +50,13 @@ func (s Settings) Validate() error {
 		_, err = readRoots(s.CAFile)
 	}
 	return err
+}
+
+// IsOnHost reports whether the source is the host's clock or a server on its loopback interface.
+func (s Settings) IsOnHost() bool {
+	address, err := url.Parse(s.Address)
+	return s.Address == "system" ||
+		err == nil && (strings.EqualFold(address.Hostname(), "localhost") || net.ParseIP(address.Hostname()).IsLoopback())
 }
 
 // Open returns the source that settings select. It does no I/O.
