@@ -33,3 +33,6 @@ Refusing only if some source has stepped would let one faulty member turn a comm
 
 So the table now states the case. Sources that miss the announcement too, or fewer than `n-f` that miss the step, cause a refusal as before.
 `TestMissedAnnouncedLeapSecondEqualsAFalseAnnouncement` compares the nodes' states in both runs.
+
+**Review of this pair,** by a separate model-run check. The runs are equal. But only T5 requires service in run A: more than `f` sources announce falsely there, so promise 3 would allow a refusal in both.
+The wrong second in run B is thus the price of surviving a common false announcement, and no impossibility. No other input helps, since a node reads no table of leap seconds.

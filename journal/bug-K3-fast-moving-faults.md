@@ -54,3 +54,7 @@ Simulated runs with a wrong answer, of 20, with sources of ±10 ms. `f` sources 
 Node 0 learns of the repair only at its next poll. Polling more often shortens the pause, but leaves one.
 
 **Test.** `TestRepairedSourceRetractsItsLieAtTheNextPoll`.
+
+**Review of this pair,** by a separate model-run check. The two runs are equal, also with queries on demand: in run A, source 0 may be wide and correct right after its poll.
+But "the precise time must be served" does not follow, since a wider interval is correct in both. So the pair shows a choice of width. The impossibility rests on the first argument,
+sources that lie only when they are sampled, and that holds. Under load a node now has samples between its polls that would show a repair sooner, and the clock does not use them.

@@ -113,3 +113,13 @@ A confirmation's vote and a checkpoint take no sample, which is a choice of cost
 
 **Tests.** `TestCommonFreezeGivesNoStaleStampOrTime` with real processes, `TestEchoWaitsForASampleFromAfterItsBlock`, `TestCommonFreezeWithOutsideSourcesGivesNoStaleTime`,
 `TestUnresponsiveSourceDelaysFewCalls` and `TestQueriesOnDemandBackOffFromASilentRateLimit`.
+
+## Review of the sample for each block
+
+A separate model-run check tried to refute this section with real processes.
+
+**The pair of runs holds.** No input separates them if more than `f` members get no sample, or their sources froze too. Three claims around it did not hold, and are
+[F555 to F558](bug-F555-F559-queries-on-demand.md): a source that answers within 50 ms was enough, at most `f` members that do not notice were enough for `/v1/time`, and a server's limit cost only the queries.
+
+**"Cannot tell" is too strong for loss.** With 2% of the packets lost, the backoff grows and the queries are mostly off: 4 stamps and 8 answers were 5 s early. A repeated query would have separated
+the runs. That is a choice of cost, since a loss looks like a silent rate limit, and no impossibility.

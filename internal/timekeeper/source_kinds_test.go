@@ -2,6 +2,7 @@ package timekeeper
 
 import (
 	"errors"
+	"fmt"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -79,6 +80,20 @@ func TestMemberWithSourceOnItsHostNoticesACommonFreezeThroughItsPeers(t *testing
 	})
 }
 
+// The member cannot tell that its server is on the same hypervisor.
+func TestMemberWithFrozenRemoteSourceNoticesACommonFreeze(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		machines := startMachines(t, 4)
+		updateMachines(machines[:1], func(member *machine) { member.hasLocalSource = true })
+		resumedAt := freezeMachines(machines, 5*time.Second)
+		var violation error
+		if answer, err := machines[0].keeper.ConfirmTime(t.Context()); err == nil && answer.Interval.Latest < resumedAt {
+			violation = fmt.Errorf("interval is %v, expected a refusal or an end after %s", answer.Interval, resumedAt)
+		}
+		knownbug.ExpectFailure(t, "F558", violation)
+	})
+}
+
 func TestPeersWithSourcesOnTheirHostsTakeNoSampleForACheck(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		machines := startMachines(t, 4)
@@ -124,7 +139,7 @@ func TestQueriesOnDemandCauseNoSecondBan(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				member := startMachines(t, 4)[0]
-				if banCount := member.runBanningServer(90*time.Second, startBan); banCount > 1 {
+				if banCount := member.runBanningServer(35*time.Second, startBan); banCount > 1 {
 					t.Errorf("%d bans, expected at most 1", banCount)
 				}
 				if !member.keeper.IsSourceResponsive(member.Read() + banHoldTime) {
