@@ -53,7 +53,7 @@ func TestRetiredEpochKeepsASenderThatTheMissingFileLacks(t *testing.T) {
 				span, err := parseSpan(path)
 				return err == nil && span.Contains(45)
 			})
-			c.requireNoError(c.hosts[3].disk.Remove(paths[missingIndex]))
+			c.giveUpFile(c.hosts[3], paths[missingIndex])
 			first := testroster.Epoch{Group: c.Group, File: c.NewRosterFile()}
 			ends := first.GetStartHeads()
 			ends[0], ends[1] = links[29].GetHead(), links[59].GetHead()
@@ -122,7 +122,7 @@ func TestRestoredGroupKeepsARunThatSpansAnArchiveAndABackup(t *testing.T) {
 					path := listOldFiles(archiving, 8)[0]
 					span, _ := parseSpan(path)
 					losses = append(losses, evidence.SequenceRange{First: span.First, Last: span.End - 1})
-					c.requireNoError(archiving.disk.Remove(path))
+					c.giveUpFile(archiving, path)
 				}
 				if isClosed {
 					c.closeFirstEpoch(links[29])
@@ -144,7 +144,7 @@ func TestRestoredGroupPassesImportedFilesThatEndInsideARun(t *testing.T) {
 			c.archiveLinksUpToARun(c.hosts[3], links)
 			path := listOldFiles(c.hosts[3], 8)[0]
 			span, _ := parseSpan(path)
-			c.requireNoError(c.hosts[3].disk.Remove(path))
+			c.giveUpFile(c.hosts[3], path)
 			if isClosed {
 				c.closeFirstEpoch(links[29])
 			}
@@ -173,7 +173,7 @@ func TestImportKeepsARunThatABackupCompletesBetweenTwoFiles(t *testing.T) {
 				for _, path := range []string{listOldFiles(archiving, 8)[0], listOldFiles(archiving, 29)[0]} {
 					span, _ := parseSpan(path)
 					losses = append(losses, evidence.SequenceRange{First: span.First, Last: span.End - 1})
-					c.requireNoError(archiving.disk.Remove(path))
+					c.giveUpFile(archiving, path)
 				}
 				if hasBackup {
 					c.storeSkippedChain(c.hosts[2], links[losses[1].First:])

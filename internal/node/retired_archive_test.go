@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/hillcrest-clearing/quorate/evidence"
+	"github.com/hillcrest-clearing/quorate/internal/disk/disktest"
 )
 
 // Two replaced keys and f members are a quorum of epoch 1, so its certificates prove nothing.
@@ -39,7 +40,15 @@ func TestRestoredGroupTakesNoArchiveThatRetiredKeysHaveSigned(t *testing.T) {
 	c.requireLosses(c.hosts, 29, evidence.SequenceRange{First: 1, Last: 29})
 }
 
-// giveUpUnprovenFiles requires that the group waits for files of h, and removes those that h names.
+// giveUpFile replaces the archive file of h at path by an empty one.
+func (c *cluster) giveUpFile(h *host, path string) {
+	c.t.Helper()
+	empty, err := disktest.Adapt(h.disk).Create(path)
+	c.requireNoError(err)
+	c.requireNoError(empty.Close())
+}
+
+// giveUpUnprovenFiles requires that the group waits for files of h, and gives up those that h names.
 func (c *cluster) giveUpUnprovenFiles(h *host) {
 	c.t.Helper()
 	var message string
@@ -53,7 +62,7 @@ func (c *cluster) giveUpUnprovenFiles(h *host) {
 	isNamed := false
 	for _, path := range slices.Sorted(slices.Values(listExportFiles(h.disk, testArchiveDirectory))) {
 		if isNamed = isNamed || strings.Contains(message, "from archive file "+path); isNamed {
-			if c.requireNoError(h.disk.Remove(path)); strings.Contains(message, "to archive file "+path) {
+			if c.giveUpFile(h, path); strings.Contains(message, "to archive file "+path) {
 				return
 			}
 		}

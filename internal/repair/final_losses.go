@@ -10,11 +10,12 @@ import (
 // A member's list of missing links is final only if no peer offers one of them. The lists of two members can otherwise
 // share links that both have intact, while one has the start of their run and the other its certificate.
 
-// findUnsuppliedDamage returns the result of ListDamage for which each peer has denied all links, or else nil.
+// findUnsuppliedDamage returns the result of ListDamage if no archive file has one of its links and each peer has denied
+// them all, or else nil.
 func (l *Loop) findUnsuppliedDamage(ctx context.Context, e *epoch) *[]store.Hole {
 	wasRebuilding, damage := e.Store.IsRebuilding(), e.Store.ListDamage()
 	unsupplied := e.Store.ListUnsuppliedLinks()
-	if wasRebuilding || e.Store.IsRebuilding() {
+	if wasRebuilding || e.Store.IsRebuilding() || e.mayHaveFileCopies(ctx) {
 		return nil
 	}
 	for index := 0; len(unsupplied) > 0; index++ {
@@ -36,6 +37,12 @@ func (l *Loop) findUnsuppliedDamage(ctx context.Context, e *epoch) *[]store.Hole
 		}
 	}
 	return &damage
+}
+
+// mayHaveFileCopies reports whether archive_dir may have a link that was listed as damaged before the call.
+func (e *epoch) mayHaveFileCopies(ctx context.Context) bool {
+	hasSearched, err := e.Store.RepairFromFiles(ctx) // The status has the error.
+	return hasSearched || err != nil
 }
 
 // mayFindLinks reports whether archive_dir or a peer may have a link that the store lacks. Any read can find new damage.

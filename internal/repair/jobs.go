@@ -20,8 +20,13 @@ func (e *epoch) newEmptyFetch() []uint64 {
 	return slices.Repeat([]uint64{store.SkipSender}, e.File.Roster.GetMemberCount())
 }
 
-// repairDamage fetches one hole of each sender. After a failure, it fetches only from the lowest links that a peer offers.
+// repairDamage fetches one hole of each sender. After a failure, it searches archive_dir,
+// and fetches only from the lowest links that a peer offers.
 func (l *Loop) repairDamage(ctx context.Context, e *epoch) (hasAdvanced bool, err error) {
+	var fileError error
+	if e.needsSurvey || len(e.Store.ListDamage()) == 0 { // Without damage, the call only clears its last error.
+		_, fileError = e.Store.RepairFromFiles(ctx)
+	}
 	holes, bySender := e.Store.ListDamage(), map[int][]store.Hole{}
 	if len(holes) == 0 {
 		return false, nil
@@ -55,7 +60,7 @@ func (l *Loop) repairDamage(ctx context.Context, e *epoch) (hasAdvanced bool, er
 		e.failureCount++
 	}
 	hasAdvanced = !e.needsSurvey
-	return hasAdvanced, err
+	return hasAdvanced, errors.Join(err, fileError)
 }
 
 func (l *Loop) listReachablePeers() (peers []int) {
@@ -69,7 +74,8 @@ func (l *Loop) listReachablePeers() (peers []int) {
 
 func (l *Loop) newAdoption(e *epoch) store.Adoption {
 	adoption := l.NewAdoption(e.Part)
-	adoption.WaitsForAccess = adoption.WaitsForAccess || l.isAdoptionRequested.Load()
+	adoption.PrecedesRecovery = l.isAdoptionRequested.Load()
+	adoption.WaitsForAccess = adoption.WaitsForAccess || adoption.PrecedesRecovery
 	if adoption.Fetch = e.fetch; e.IsClosed() {
 		adoption.Ends = e.GetRetainedHeads()
 	}
@@ -242,7 +248,7 @@ func (l *Loop) findUnsuppliedHeads(ctx context.Context, e *epoch) map[int]eviden
 		mayLower := func(sender int) bool { return l.MayLowerHead(sender, heads[sender].Height) }
 		return slices.ContainsFunc(slices.Collect(maps.Keys(heads)), mayLower)
 	}
-	if !needsRestart() {
+	if !needsRestart() || e.mayHaveFileCopies(ctx) {
 		return nil
 	}
 	for sender, head := range heads {

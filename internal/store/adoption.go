@@ -35,6 +35,8 @@ type Adoption struct {
 	// WaitsForAccess is true if the files may have the only copy of their links. An inaccessible one is then an error,
 	// and those that do not fit are imported.
 	WaitsForAccess bool
+	// PrecedesRecovery is true if the group may declare the links lost that the store lacks. It overrides Options.OmitsOlderLinks.
+	PrecedesRecovery bool
 	// AddProcessors, if not nil, is called before files are verified, and its result afterwards.
 	AddProcessors func() (restore func())
 	// Fetch supplies the links between two files, if there are Ends. Otherwise the adoption ends at the first gap.
@@ -50,6 +52,17 @@ func (a *Adoption) selectProven(ctx context.Context, links []evidence.Delivery) 
 	return a.SelectProven(ctx, links)
 }
 
+// computeEndOrdinal returns the greatest link count that Ends allows.
+func (a *Adoption) computeEndOrdinal() (end uint64) {
+	if a.Ends == nil {
+		return math.MaxUint64
+	}
+	for _, position := range a.Ends {
+		end += position.Height
+	}
+	return end
+}
+
 var errNotOnBranch = periodfile.MarkInvalid(errors.New("its links are not known to be on the group's branch"))
 
 // adopter is one call of AdoptFiles.
@@ -60,13 +73,25 @@ type adopter struct {
 	files  *periodfile.Directory
 }
 
+// newAdopter fails while Commit would.
+func (s *Store) newAdopter(adoption Adoption) (*adopter, error) {
+	writer, err := s.getWriter()
+	if err != nil {
+		return nil, err
+	}
+	return &adopter{Adoption: adoption, store: s, writer: writer, files: writer.archive.periodFiles}, nil
+}
+
 // AdoptOlderFiles is AdoptFiles for the links below the base. It precedes each FetchOlderLinks, on the same goroutine.
 func (s *Store) AdoptOlderFiles(ctx context.Context, adoption Adoption) (hasAdvanced bool, err error) {
-	if s.older.Load() == nil || s.omitsOlderLinks {
+	if s.older.Load() == nil || s.omitsOlderLinks && (!adoption.PrecedesRecovery || s.retention.Directory == "") {
 		return false, nil
 	}
 	older, err := s.prepareOlderStore()
-	if err != nil {
+	if err == nil {
+		older, err = s.openSortedStore(older)
+	}
+	if err != nil || older == nil {
 		return false, err
 	}
 	adoption.Ends = nil
@@ -96,7 +121,7 @@ func (s *Store) AdoptFiles(ctx context.Context, adoption Adoption) (hasAdvanced 
 	if s.retention.Directory == "" {
 		return false, nil
 	}
-	writer, err := s.getWriter()
+	d, err := s.newAdopter(adoption)
 	if err != nil {
 		return false, err
 	}
@@ -107,7 +132,6 @@ func (s *Store) AdoptFiles(ctx context.Context, adoption Adoption) (hasAdvanced 
 			s.ReportArchiveResult(TaskAdoption, nil)
 		}
 	}()
-	d := &adopter{Adoption: adoption, store: s, writer: writer, files: writer.archive.periodFiles}
 	if hasAdvanced, err = d.adoptNextFiles(ctx); hasAdvanced || err != nil || !d.WaitsForAccess {
 		return hasAdvanced, err
 	}
@@ -177,14 +201,9 @@ func (d *adopter) isFileOnBranch(ctx context.Context, file *adoptedFile) bool {
 }
 
 // listCandidates returns the files from the ordinal first on that may fit. The store's own come first, since fillGap writes those.
+// The files of an own store have no delivery order, so only an import reads them.
 func (d *adopter) listCandidates(first uint64) ([]periodfile.File, error) {
-	end := uint64(math.MaxUint64)
-	if d.Ends != nil {
-		end = 0
-		for _, position := range d.Ends {
-			end += position.Height
-		}
-	}
+	end := d.computeEndOrdinal()
 	for first < end {
 		files, siblingError := d.files.ListSiblingFiles(first)
 		ownFiles, ownError := d.files.ListLaterFiles(first)
@@ -198,7 +217,7 @@ func (d *adopter) listCandidates(first uint64) ([]periodfile.File, error) {
 		groupEnd := d.files.ComputeGroupEnd(files[0].First)
 		if files = slices.DeleteFunc(files, func(file periodfile.File) bool {
 			_, isRefused := d.store.retention.refusedFiles.Load(file)
-			return isRefused || file.End > min(end, groupEnd)
+			return isRefused || file.IsOwnReference() || file.End > min(end, groupEnd)
 		}); len(files) > 0 {
 			return files, nil
 		}

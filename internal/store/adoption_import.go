@@ -10,7 +10,7 @@ import (
 	"github.com/hillcrest-clearing/quorate/internal/store/periodfile"
 )
 
-// A file that does not fit can still have the only copy of its links: it follows a lost file, or is newer than the restored
+// A file that does not fit can still have the only copy of its links: it follows a given-up file, or is newer than the restored
 // data directory. An import commits those links like a peer's, across holes.
 
 // fileImport is the state of importFiles between its calls.
@@ -58,7 +58,7 @@ func (d *adopter) importFiles(ctx context.Context) (hasAdvanced bool, err error)
 	return isContinued, nil
 }
 
-// startImport returns nil unless a file has appeared since the last complete import.
+// startImport returns nil unless a file has appeared since the last complete import. It fails while a file is missing.
 func (d *adopter) startImport(ctx context.Context) (*fileImport, error) {
 	files, err := d.listAllFiles()
 	importedFiles, linkCount := d.store.retention.importedFiles, d.writer.archive.getLinkCount()
@@ -68,6 +68,8 @@ func (d *adopter) startImport(ctx context.Context) (*fileImport, error) {
 	}) {
 		d.store.retention.offer.Store(nil)
 		return nil, err
+	} else if err := d.files.CheckContinuity(periodfile.Span{First: linkCount, End: d.computeEndOrdinal()}); err != nil {
+		return nil, fmt.Errorf("import archive files: %w", err)
 	}
 	r := &fileImport{adopter: d, listedFiles: files, tips: d.store.GetHeads()}
 	tracedFiles, err := d.traceProvenFiles(ctx, files)

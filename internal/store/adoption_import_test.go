@@ -19,10 +19,12 @@ import (
 	"github.com/hillcrest-clearing/quorate/internal/disk/disktest"
 )
 
-// removeFile makes the losses of path and of the data directory durable.
-func (f *adoptionFixture) removeFile(path string) {
+// giveUpFile durably replaces path by an empty file, and makes the loss of the data directory durable.
+func (f *adoptionFixture) giveUpFile(path string) {
 	f.t.Helper()
-	requireNoError(f.t, f.fs.Remove(path))
+	empty, err := f.fs.Create(path, vfs.WriteCategoryUnspecified)
+	requireNoError(f.t, err)
+	requireNoError(f.t, errors.Join(empty.Sync(), empty.Close()))
 	for _, removed := range []string{path, testDirectory} {
 		requireNoError(f.t, disk.SyncDirectory(disktest.Adapt(f.fs), f.fs.PathDir(removed)))
 	}
@@ -63,7 +65,7 @@ func TestImportContinuesAfterAPowerLossAtAnyWrite(t *testing.T) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			t.Parallel()
 			f, random := newAdoptionFixture(t, seed), rand.New(rand.NewPCG(seed, seed))
-			f.removeFile(f.paths[seed%3])
+			f.giveUpFile(f.paths[seed%3])
 			var mutex sync.Mutex
 			var clones []*vfs.MemFS
 			store := openRetainingStore(t, errorfs.Wrap(f.fs, errorfs.InjectorFunc(func(operation errorfs.Op) error {
@@ -91,7 +93,7 @@ func TestImportWaitsForAnInaccessibleFileOrDirectory(t *testing.T) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			t.Parallel()
 			f := newAdoptionFixture(t, seed)
-			f.removeFile(f.paths[0])
+			f.giveUpFile(f.paths[0])
 			store := openRetainingStore(t, f.fs.CrashClone(vfs.CrashCloneCfg{}), testRetention)
 			requireNoError(t, f.importArchive(store))
 			holes, group := store.ListDamage(), f.fs.PathDir(f.paths[len(f.paths)/2])

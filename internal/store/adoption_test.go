@@ -176,7 +176,7 @@ func TestStoreImportsTheFilesAboveAMissingOne(t *testing.T) {
 	t.Parallel()
 	for seed := range uint64(8) {
 		f := newAdoptionFixture(t, seed)
-		requireNoError(t, f.fs.Remove(f.paths[seed%3]))
+		f.giveUpFile(f.paths[seed%3])
 		store, adoption := openRetainingStore(t, f.fs, testRetention), f.newAdoption()
 		adoption.WaitsForAccess = true
 		for hasAdvanced := true; hasAdvanced; {

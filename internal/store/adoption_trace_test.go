@@ -54,7 +54,7 @@ func TestStoreTakesOnlyTheLaterOfTwoCertifiedBranches(t *testing.T) {
 			t.Parallel()
 			f := &adoptionFixture{workload: newWorkload(0), t: t, fs: vfs.NewMem()}
 			for _, path := range archiveBranch(t, f.fs, discarded)[:removedCount] {
-				requireNoError(t, f.fs.Remove(path))
+				f.giveUpFile(path)
 			}
 			archiveBranch(t, f.fs, retained)
 			store := openRetainingStore(t, f.fs, testRetention)
@@ -74,7 +74,7 @@ func TestImportCrossesNoHoleThatAnotherStoresFileCovers(t *testing.T) {
 		bySender := slices.Clone(f.model.deliveries)
 		slices.SortStableFunc(bySender, func(left, right evidence.Delivery) int { return left.Ready.Sender - right.Ready.Sender })
 		archiveBranch(t, f.fs, bySender)
-		f.removeFile(f.paths[1+seed%3])
+		requireNoError(t, f.fs.Remove(f.paths[1+seed%3]))
 		store := openRetainingStore(t, f.fs, testRetention)
 		requireNoError(t, f.importArchive(store))
 		if heads, holes := store.GetHeads(), store.ListDamage(); !slices.Equal(heads, f.model.computeHeads()) || len(holes) > 0 {
@@ -86,7 +86,7 @@ func TestImportCrossesNoHoleThatAnotherStoresFileCovers(t *testing.T) {
 func TestImportWaitsWhileANetworkFileSystemReturnsEIO(t *testing.T) {
 	t.Parallel()
 	f := newAdoptionFixture(t, 1)
-	f.removeFile(f.paths[0])
+	f.giveUpFile(f.paths[0])
 	lastPath := f.paths[len(f.paths)-1]
 	for _, path := range []string{f.paths[2], lastPath, f.fs.PathDir(lastPath)} {
 		var isFailing atomic.Bool
@@ -121,7 +121,7 @@ func TestPeriodFileEndsOnlyBetweenRuns(t *testing.T) {
 	for removedIndex := range 6 {
 		f := &adoptionFixture{workload: newWorkload(0), t: t, fs: vfs.NewMem()}
 		path := archiveBranch(t, f.fs, links)[removedIndex]
-		requireNoError(t, f.fs.Remove(path))
+		f.giveUpFile(path)
 		store := openRetainingStore(t, f.fs, testRetention)
 		requireNoError(t, f.importArchive(store))
 		holes := store.ListDamage()

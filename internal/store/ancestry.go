@@ -32,7 +32,8 @@ func (a *archive) readAncestor(proven *ancestry, ordinal uint64) (_ evidence.Del
 }
 
 // traceAncestry follows each sender's predecessor digests through the removed links, down to the ordinal first.
-// An unreadable link leaves its sender's lower links unproven, down to the next readable one with a complete row.
+// An unreadable link leaves its sender's lower links unproven, down to the next readable one with a complete row,
+// or to the link below a declared loss.
 func (a *archive) traceAncestry(ctx context.Context, covered *progress, first uint64) (ancestry, error) {
 	end := min(a.localStart.Load(), covered.linkCount)
 	expected, err := a.findRemovedHeads(ctx, covered, end)
@@ -61,10 +62,16 @@ func (a *archive) traceAncestry(ctx context.Context, covered *progress, first ui
 }
 
 // checkAncestor reports whether link is proven by its row stored, which may be nil, lost or unchecked, or else by its sender's
-// expected height and digest. It adds a link with that height and another digest to discardedDigests.
+// expected height and digest, or by a declared loss.
+// It adds a link with that height and another digest to discardedDigests.
 func (a *archive) checkAncestor(link evidence.Delivery, stored *row, expected evidence.Position) bool {
 	if stored != nil && !stored.isLost() && stored.offset != uncheckedOffset {
 		return stored.matchesDelivery(link)
+	}
+	for _, loss := range a.getLosses().ranges {
+		if loss.After.Height == link.Ready.Height && loss.After.Digest == link.Ready.Digest {
+			expected = loss.After
+		}
 	}
 	if link.Ready.Height == expected.Height && link.Ready.Digest != expected.Digest {
 		a.retention.discardedDigests.Store(link.Ready.Digest, struct{}{})

@@ -46,7 +46,8 @@ func newBucketFixture(t *testing.T, server *s3server.Server) *bucketFixture {
 }
 
 func (f *bucketFixture) listKeys(suffix string) []string {
-	return slices.DeleteFunc(f.server.ListKeys(f.t, suffix), func(key string) bool { return !strings.Contains(key, f.t.Name()+"/") })
+	keys := f.server.ListKeys(f.t, suffix)
+	return sortByOrdinal(slices.DeleteFunc(keys, func(key string) bool { return !strings.Contains(key, f.t.Name()+"/") }))
 }
 
 // injectFailures calls check during each kind of failure.
@@ -175,6 +176,11 @@ func (f *bucketFixture) checkImportWaitsForAccess() {
 	lostPath := s3server.BucketName + "/" + f.paths[0]
 	requireNoError(f.t, f.retention.OpenFS().(disk.WriteOnceFS).SupersedeFile(lostPath))
 	uninterrupted := openRetainingStore(f.t, vfs.NewMem(), f.retention)
+	if err := f.importArchive(uninterrupted); !errors.Is(err, periodfile.ErrMissing) {
+		f.t.Fatalf("the error is %v, expected that the import waits for the file", err)
+	}
+	empty, err := f.retention.OpenFS().Create(lostPath)
+	requireNoError(f.t, errors.Join(err, empty.Close()))
 	requireNoError(f.t, f.importArchive(uninterrupted))
 	waitUntil(f.t, "the rebuild, which lists the holes", func() bool { return !uninterrupted.GetStats().IsIndexDamaged })
 	holes, fs := uninterrupted.ListDamage(), vfs.NewMem()

@@ -112,14 +112,14 @@ func (r *archiver) fillGap(ctx context.Context, gap periodfile.Span, damage erro
 			if writeError := r.writePlan(ctx, plan, source); writeError != nil {
 				err = writeError
 			} else {
-				r.recordRestoredFile(cmp.Or(damage, r.describeGap(plan.First)))
+				r.recordRestoredFile(cmp.Or(damage, r.describeGap(plan.Span)))
 				gap.First = plan.End
 			}
 		}
 		if err == nil {
 			continue
 		}
-		failure = selectError(failure, fmt.Errorf("%w; restore it: %w", cmp.Or(damage, r.describeGap(gap.First)), err))
+		failure = selectError(failure, fmt.Errorf("%w; restore it: %w", cmp.Or(damage, r.describeGap(gap)), err))
 		if !errors.Is(err, errNotSupplied) {
 			return gap.End, failure
 		}
@@ -130,8 +130,8 @@ func (r *archiver) fillGap(ctx context.Context, gap periodfile.Span, damage erro
 	return gap.First, failure
 }
 
-func (r *archiver) describeGap(first uint64) error {
-	return errors.New(r.files.DescribeFile(periodfile.File{Span: periodfile.Span{First: first}}) + ": the file is missing")
+func (r *archiver) describeGap(gap periodfile.Span) error {
+	return errors.New(r.files.DescribeFile(periodfile.File{Span: gap}) + ": the file is missing")
 }
 
 // findSuppliedLink returns the ordinal of span, whose first link no peer supplies, from which they supply links again.

@@ -6,17 +6,19 @@ import (
 	"io"
 	"io/fs"
 	"slices"
+	"strings"
 
 	"github.com/hillcrest-clearing/quorate/evidence"
 	"github.com/hillcrest-clearing/quorate/internal/codec"
 	"github.com/hillcrest-clearing/quorate/internal/store/framing"
+	"github.com/hillcrest-clearing/quorate/internal/store/periodfile"
 )
 
 // With Options.OmitsOlderLinks, a store keeps this member's skipped links and each sender's last one. It cannot know their
 // ordinals among the omitted links, so they stay out of the sorted older store: the first in the own store, the second in a file each.
 
 // ownStoreSuffix follows the name of the sorted older store in that of the own store.
-const ownStoreSuffix = "-own"
+const ownStoreSuffix = periodfile.OwnSuffix
 
 // openOlderStores opens the sorted older store at path unless it is neither needed nor present, and likewise the own store.
 // Reads use the own store only while there is no sorted one.
@@ -44,6 +46,38 @@ func (s *Store) openOlderStores(path string, archive *archive) error {
 		s.own.Store(own)
 	}
 	return nil
+}
+
+// openSortedStore returns the sorted older store, given the current older one. It creates that store only if an earlier store
+// has written a period file with skipped ordinals, and otherwise returns nil.
+func (s *Store) openSortedStore(older *Store) (*Store, error) {
+	if older.parent.suffix == "" {
+		return older, nil
+	}
+	lister, err := older.newAdopter(Adoption{})
+	if err != nil {
+		return nil, err
+	}
+	files, err := lister.listAllFiles()
+	if older.ReportArchiveResult(TaskAdoption, err); !slices.ContainsFunc(files, func(file periodfile.File) bool {
+		return file.IsReference() && file.First < older.parent.base.linkCount
+	}) {
+		return nil, err
+	}
+	s.repairMutex.Lock()
+	defer s.repairMutex.Unlock()
+	writer, err := s.getWriter()
+	if err != nil {
+		return nil, err
+	} else if s.older.Load() != older {
+		return nil, errors.New("adopt archive files: the older store has changed meanwhile")
+	}
+	sorted, err := s.openChildStore(strings.TrimSuffix(older.directory.path, ownStoreSuffix), "", writer.archive)
+	if err == nil {
+		s.own.Store(older)
+		s.older.Store(sorted)
+	}
+	return sorted, err
 }
 
 // listOlderStores returns those of e.older and e.own that are open.

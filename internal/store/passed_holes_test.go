@@ -12,7 +12,7 @@ func TestFullDiskMovesTheLinksAboveAnUndeclaredHole(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			f := newAdoptionFixture(t, 1)
-			f.removeFile(f.paths[0])
+			f.giveUpFile(f.paths[0])
 			options := newTestOptions(f.fs)
 			options.Retention, options.IsCopy = testRetention, true
 			store, err := openStore(options, smallTuning)

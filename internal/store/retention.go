@@ -82,6 +82,8 @@ type retentionState struct {
 	hasRefusedOwnFile atomic.Bool
 	// importedFiles is the set of the files at the last complete import. fileMutex guards it.
 	importedFiles map[periodfile.File]bool
+	// searchedLinks has the damage that RepairFromFiles has looked for in all files. Only that uses it.
+	searchedLinks holeSet
 	// isImportDue is true from the opening of a copy, or the start of an import, until an import has accounted for all files.
 	isImportDue atomic.Bool
 	// pendingImport is nil unless importFiles has more steps.
@@ -107,8 +109,8 @@ func (r *retentionState) hasAllFiles() bool {
 
 // getError returns why a period file is unreadable or unwritten, or nil.
 func (r *retentionState) getError() error {
-	return cmp.Or(loadError(&r.taskFailures[TaskAdoption]), r.getReadError(), r.getFailure(), loadError(&r.rewriteFailure),
-		loadError(&r.taskFailures[TaskCheckpoints]))
+	return cmp.Or(loadError(&r.taskFailures[TaskAdoption]), loadError(&r.taskFailures[taskRepair]), r.getReadError(), r.getFailure(),
+		loadError(&r.rewriteFailure), loadError(&r.taskFailures[TaskCheckpoints]))
 }
 
 func loadError(stored *atomic.Pointer[error]) error { return *cmp.Or(stored.Load(), new(error)) }
@@ -120,6 +122,7 @@ type ArchiveTask int
 const (
 	TaskAdoption ArchiveTask = iota
 	TaskCheckpoints
+	taskRepair
 	archiveTaskCount
 )
 
@@ -143,7 +146,7 @@ func (e *environment) openPeriodFiles(initialHistory uint64) *periodfile.Directo
 	}
 	name := fmt.Sprintf("%s%d-%016x", periodfile.NamePrefix, e.roster.Epoch, initialHistory)
 	if e.parent != nil {
-		name += "-" + olderDirectoryPrefix + e.parent.suffix
+		name += periodfile.OlderSuffix + e.parent.suffix
 	}
 	return periodfile.NewDirectory(e.retention.fs, filepath.Join(e.retention.Directory, name), e.rosters, e.tuning.periodGroupSize)
 }

@@ -77,6 +77,11 @@ func listPaths(fs vfs.FS, path, suffix string) (paths []string) {
 	for _, name := range names {
 		paths = append(paths, listPaths(fs, fs.PathJoin(path, name), suffix)...)
 	}
+	return sortByOrdinal(paths)
+}
+
+// sortByOrdinal ignores the start of each name, where a random write ID orders the files of one second.
+func sortByOrdinal(paths []string) []string {
 	slices.SortFunc(paths, func(first, second string) int {
 		return strings.Compare(first[strings.LastIndex(first, "_")+1:], second[strings.LastIndex(second, "_")+1:])
 	})

@@ -216,10 +216,10 @@ func (d *Directory) ComputeGroupEnd(ordinal uint64) uint64 {
 	return ordinal - ordinal%d.groupSize + d.groupSize
 }
 
-// DescribeFile names file in an error message.
+// DescribeFile names file in an error message. The name for a gap is a pattern, and is also valid for a file that fills the gap.
 func (d *Directory) DescribeFile(file File) string {
 	if file.Name == "" {
-		return "archive file " + d.getGroupPath(file.First, fmt.Sprintf("*_%012d-*.export", file.First))
+		return "archive file " + d.getGroupPath(file.First, "*_"+file.formatNumbers()+exportExtension)
 	}
 	return "archive file " + d.getFilePath(file)
 }

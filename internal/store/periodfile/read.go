@@ -68,7 +68,8 @@ func (d *Directory) explainGap(gap File, ordinal uint64) error {
 	return fmt.Errorf("%s: %w", d.DescribeFile(gap), cmp.Or(err, ErrMissing))
 }
 
-// FindUnreadableEnd returns the End of the only file that has ordinal, if it is too damaged to locate a segment, and otherwise ordinal.
+// FindUnreadableEnd returns ordinal, unless only one file has it, and is too damaged to locate a segment.
+// It then returns the End of that file, or the First of the next one if that is lower.
 func (d *Directory) FindUnreadableEnd(ordinal uint64) uint64 {
 	files, err := d.FindCandidates(ordinal)
 	if err != nil || len(files) != 1 {
@@ -79,7 +80,13 @@ func (d *Directory) FindUnreadableEnd(ordinal uint64) uint64 {
 	} else if _, err := d.loadIndex(files[0]); !errors.Is(err, ErrInvalid) {
 		return ordinal
 	}
-	return files[0].End
+	end := files[0].End
+	if files, err = d.ListFilesInSpan(Span{First: ordinal, End: end}); err != nil {
+		return ordinal
+	} else if len(files) > 1 {
+		return max(ordinal, files[1].First)
+	}
+	return end
 }
 
 func (d *Directory) loadIndex(file File) (*evidence.ArchiveIndex, error) {

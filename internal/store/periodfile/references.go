@@ -21,6 +21,16 @@ const referenceSeparator = "@"
 // IsReference reports whether the content of f is in a sibling directory.
 func (f File) IsReference() bool { return strings.Contains(f.Name, referenceSeparator) }
 
+const (
+	// OlderSuffix follows the name of a store's directory in that of its skipped links.
+	OlderSuffix = "-older"
+	// OwnSuffix follows OlderSuffix if the files have one member's links only. Their ordinals do not count the other links.
+	OwnSuffix = "-own"
+)
+
+// IsOwnReference reports whether the content of f is in a sibling directory with OwnSuffix.
+func (f File) IsOwnReference() bool { return strings.HasSuffix(f.Name, OwnSuffix) }
+
 // getFilePath returns the path that has the content of file.
 func (d *Directory) getFilePath(file File) string {
 	if name, siblingName, isReference := strings.Cut(file.Name, referenceSeparator); isReference {
@@ -51,11 +61,9 @@ func (d *Directory) removeDanglingReferences(files []File) (_ []File, failure er
 // ListSiblingFiles returns references to the files of the epoch's other directories that start at first or later: of each
 // directory, those of its lowest group that has one. They are in ascending order, the latest revision first.
 func (d *Directory) ListSiblingFiles(first uint64) (references []File, failure error) {
-	names, err := d.fs.List(filepath.Dir(d.path))
-	failure = ignoreAbsence(err)
+	names, failure := d.listEpochDirectories()
 	for _, name := range names {
-		if !strings.HasPrefix(name, fmt.Sprint(NamePrefix, d.roster.Epoch, "-")) || strings.Contains(name, referenceSeparator) ||
-			name == filepath.Base(d.path) {
+		if name == filepath.Base(d.path) {
 			continue
 		}
 		files, err := d.openSibling(name).ListLaterFiles(first)
@@ -68,22 +76,38 @@ func (d *Directory) ListSiblingFiles(first uint64) (references []File, failure e
 	return references, failure
 }
 
+// listEpochDirectories returns the names of the directories of all stores of the epoch.
+func (d *Directory) listEpochDirectories() ([]string, error) {
+	names, err := d.fs.List(filepath.Dir(d.path))
+	return slices.DeleteFunc(names, func(name string) bool {
+		return !strings.HasPrefix(name, fmt.Sprint(NamePrefix, d.roster.Epoch, "-")) || strings.Contains(name, referenceSeparator)
+	}), ignoreAbsence(err)
+}
+
+// listGroups returns the first ordinal of each group that has a subdirectory, in ascending order.
+func (d *Directory) listGroups() (firstOrdinals []uint64, _ error) {
+	names, err := d.fs.List(d.path)
+	for _, name := range names {
+		if group, err := strconv.ParseUint(name, 10, 64); err == nil {
+			firstOrdinals = append(firstOrdinals, group*d.groupSize)
+		}
+	}
+	slices.Sort(firstOrdinals)
+	return firstOrdinals, ignoreAbsence(err)
+}
+
 // ListLaterFiles returns the files with links that start at first or later, of the lowest group that has one. It omits references.
 // It continues after an unreadable directory, and returns that error beside the files.
 func (d *Directory) ListLaterFiles(first uint64) (_ []File, failure error) {
-	names, err := d.fs.List(d.path)
-	failure = ignoreAbsence(err)
-	slices.Sort(names)
-	for _, name := range names {
-		group, err := strconv.ParseUint(name, 10, 64)
-		if err != nil || group < first/d.groupSize {
+	groups, failure := d.listGroups()
+	for _, groupFirst := range groups {
+		if d.ComputeGroupEnd(groupFirst) <= first {
 			continue
 		}
-		files, err := d.listFiles(group * d.groupSize)
+		files, err := d.listFiles(groupFirst)
 		failure = cmp.Or(failure, ignoreAbsence(err))
 		if files = slices.DeleteFunc(files, func(file File) bool {
-			return file.First < first || file.End > d.ComputeGroupEnd(file.First) || file.First/d.groupSize != group ||
-				file.IsLoss() || file.IsReference()
+			return file.First < max(first, groupFirst) || file.End > d.ComputeGroupEnd(groupFirst) || file.IsLoss() || file.IsReference()
 		}); len(files) > 0 {
 			return files, failure
 		}
