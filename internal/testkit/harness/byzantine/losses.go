@@ -66,6 +66,9 @@ func replayLossStatements(m *member) {
 // From delay after the last honest one on, it sends each honest member the result of encode, every two seconds.
 func sendLossStatements(m *member, delay time.Duration, encode func([]epoch.Statement) []byte) {
 	const interval, repetitionInterval = 50 * time.Millisecond, 2 * time.Second
+	if m.roster.IsRecovery() {
+		return // A member that has missed the recovery still counts as restored, and exceeds the fault bound beside f liars.
+	}
 	var (
 		mutex   sync.Mutex
 		dueAt   time.Time
