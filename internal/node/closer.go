@@ -45,6 +45,8 @@ type closerDriver struct {
 	hasFailed bool
 	// readyLocks are those of a three-phase epoch, until the closer has them.
 	readyLocks []*evidence.Link
+	// keptTips has the last ready digest of each chain in unretained/, so that only one ballot waits for its syncs.
+	keptTips []evidence.Digest
 	// These are the last logged results of the closer's ListAwaitedMembers, ListRecoveryBlockers and ListLossClaimants.
 	awaitedMembers, recoveryBlockers, lossClaimants []int
 	hasLoggedReleases                               bool
@@ -92,10 +94,14 @@ func newCloserDriver(node *Node, part *history.Part) *closerDriver {
 }
 
 func (d *closerDriver) keepAbandonedLocks(locks []evidence.Delivery) bool {
+	tip := locks[len(locks)-1].Ready.Digest
+	if slices.Contains(d.keptTips, tip) {
+		return true
+	}
 	path, err := reconfig.Unretained{DataDirectory: d.node.settings.DataDirectory}.WriteLocks(d.node.roster, locks)
 	if err != nil {
 		d.node.logger.Error("cannot keep the unconfirmed bulletins that a recovery gives up: the node does not vote for it", "error", err)
-	} else if path != "" {
+	} else if d.keptTips = append(d.keptTips, tip); path != "" {
 		d.node.logger.Warn("a recovery gives up bulletins that no member knows to be confirmed: keep their copy", "path", path)
 	}
 	return err == nil
