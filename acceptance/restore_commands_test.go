@@ -7,6 +7,7 @@ import (
 	"regexp"
 	"strings"
 	"testing"
+	"time"
 )
 
 // runRestoreCommands runs those of the runbook for the stopped node n and its directory "backup". No command can replace data_dir itself.
@@ -40,7 +41,11 @@ func TestRestoreCommandsKeepTheLastCopiesAndStopAtAnError(t *testing.T) {
 	for _, name := range lastCopies {
 		requireNoError(t, os.WriteFile(n.getPath(name), []byte("early and late"), 0o600))
 	}
+	// A download sets the backup's file times. The file system's snapshot of data_dir must neither move nor count as a nested backup.
+	requireNoError(t, os.Chtimes(n.getPath("backup/audit/day.jsonl"), time.Time{}, time.Now().Add(time.Hour)))
+	requireNoError(t, exec.Command("cp", "-a", n.getPath("backup"), n.getPath("data/.snapshot")).Run())
 	requireNoError(t, runRestoreCommands(t, n))
+	checkEqual(t, "the snapshot's file", string(readFile(t, n.getPath("data/.snapshot/audit/day.jsonl"))), "early")
 	startNodes(t, n)
 	n.waitForRecords(t, record)
 	for _, name := range lastCopies {

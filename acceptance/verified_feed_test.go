@@ -3,7 +3,6 @@ package acceptance
 import (
 	"context"
 	"encoding/binary"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"net/http"
@@ -455,11 +454,7 @@ func TestVerifiedSubscriptionCountsFromTheAttestedTime(t *testing.T) {
 	cursorPath, startTime := filepath.Join(t.TempDir(), "cursor"), getTrueTime()
 	runCommand(t, 0, c.nodes[0].addConnectionFlags("subscribe", "--roster", c.rosterPath, "--from-time", "-10m", "--count", "1",
 		"--cursor-file", cursorPath, "--allow-loss")...)
-	var saved struct {
-		FromTime time.Time `json:"from_time"`
-	}
-	requireNoError(t, json.Unmarshal(readFile(t, cursorPath), &saved))
-	if now := saved.FromTime.Add(10 * time.Minute); now.Before(startTime.Add(-time.Minute)) || now.After(getTrueTime()) {
+	if now := readFromTime(t, cursorPath).Add(10 * time.Minute); now.Before(startTime.Add(-time.Minute)) || now.After(getTrueTime()) {
 		t.Errorf("the relative time counts from %s, expected about %s", now, startTime)
 	}
 }

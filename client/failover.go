@@ -4,7 +4,12 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"sync"
+	"time"
 )
+
+// slowAnswerTimeout is how long askAllNodes waits for the other nodes once a fallback has answered.
+const slowAnswerTimeout = time.Second
 
 // failover takes the nodes of a subscription in turn.
 type failover struct {
@@ -74,4 +79,26 @@ func (f *failover) tryEachNode(connect func(*Client) error) (err error) {
 		}
 	}
 	return err
+}
+
+// askAllNodes calls ask for all nodes at once, so that no answer is the later for another node's silence. The results are by node index.
+// A success of the current node cancels the other calls, and that of another node does so after slowAnswerTimeout.
+func askAllNodes[T any](ctx context.Context, f *failover, ask func(context.Context, *Client) (T, error)) ([]T, []error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	answers, failures := make([]T, len(f.nodes)), make([]error, len(f.nodes))
+	var calls sync.WaitGroup
+	for index, node := range f.nodes {
+		calls.Go(func() {
+			if answers[index], failures[index] = ask(ctx, node); failures[index] != nil {
+				return
+			} else if index == f.index {
+				cancel()
+			} else {
+				time.AfterFunc(slowAnswerTimeout, cancel)
+			}
+		})
+	}
+	calls.Wait()
+	return answers, failures
 }

@@ -132,21 +132,18 @@ func (s *Subscription) openFirstConnection() error {
 	return s.nodes.tryEachNode(func(*Client) error { return s.openConnection() })
 }
 
-// waitForCurrentStatus asks the nodes in turn, and returns the status of the first live one, or else of one that has caught up.
+// waitForCurrentStatus returns the status of the first live node, or else of one that has caught up.
 // It fails if no node answers at first, or if all refuse permanently.
 func (s *Subscription) waitForCurrentStatus() (current *Status, err error) {
 	var delays backoff
 	for hasAnswer := false; ; {
-		err = s.nodes.tryEachNode(func(node *Client) error {
-			status, err := node.GetStatus(s.ctx)
-			if hasAnswer = hasAnswer || err == nil; err != nil {
-				return err
-			} else if !status.Health.CaughtUp {
-				return errNotCaughtUp
-			} else if current = status; !status.Health.Live {
-				return errNotLive
+		statuses, failures := askAllNodes(s.ctx, &s.nodes, getLiveStatus)
+		err = s.nodes.tryEachNode(func(*Client) error {
+			status := statuses[s.nodes.index]
+			if hasAnswer = hasAnswer || status != nil; status != nil && status.Health.CaughtUp {
+				current = status
 			}
-			return nil
+			return failures[s.nodes.index]
 		})
 		if current != nil {
 			return current, nil
@@ -155,6 +152,20 @@ func (s *Subscription) waitForCurrentStatus() (current *Status, err error) {
 		} else if s.client.config.HandleRetry(err); !delays.waitForRetry(s.ctx) {
 			return nil, s.ctx.Err()
 		}
+	}
+}
+
+// getLiveStatus returns the status with the error if node answers and is not live.
+func getLiveStatus(ctx context.Context, node *Client) (*Status, error) {
+	switch status, err := node.GetStatus(ctx); {
+	case err != nil:
+		return nil, err
+	case !status.Health.CaughtUp:
+		return status, errNotCaughtUp
+	case !status.Health.Live:
+		return status, errNotLive
+	default:
+		return status, nil
 	}
 }
 

@@ -25,8 +25,9 @@ const attestationsPerLag = 5
 type attestedHeads struct {
 	heads []evidence.Position
 	proof livenessProof
-	// earliest is at most the true time of the signatures.
-	earliest evidence.Time
+	// earliest is at most the true time of the signatures, which precede the host's receiptTime.
+	earliest    evidence.Time
+	receiptTime time.Time
 }
 
 // verifiedFeed reads evidence like a follower, and keeps none. It uses one node at a time, for as long as that keeps it live.
@@ -144,7 +145,7 @@ func (f *verifiedFeed) fetchAttestation(ctx context.Context, roster *evidence.Ro
 	if err != nil {
 		return attested, err
 	}
-	attested.earliest = signed.Earliest
+	attested.earliest, attested.receiptTime = signed.Earliest, time.Now()
 	for sender := range roster.Members {
 		attested.heads = append(attested.heads, signed.GetHead(sender))
 	}

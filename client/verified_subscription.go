@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"maps"
 	"net/http"
+	"slices"
 	"time"
 
 	"github.com/hillcrest-clearing/quorate/evidence"
@@ -69,6 +70,10 @@ func (s *Subscription) startVerifiedFeed() error {
 		return newInvalidPositionError("the position is of cluster %.64s, but the roster is of cluster %s", position.Cluster, cluster)
 	}
 	position.Cluster, s.verified = cluster, newVerifiedFeed(&s.options, &s.nodes)
+	if s.options.FromNow && len(s.options.Fallbacks) > 0 && s.attestAtAnyNode() {
+		maps.Copy(position.After, s.verified.listAttestedSequences())
+		return nil
+	}
 	err := s.nodes.tryEachNode(func(*Client) error {
 		_, err := s.verified.fetchRoster(s.ctx)
 		return err
@@ -87,6 +92,19 @@ func (s *Subscription) startVerifiedFeed() error {
 	return nil
 }
 
+// attestAtAnyNode is attestEpoch at all nodes at once. It selects the first node that succeeds, and returns false if none does.
+func (s *Subscription) attestAtAnyNode() bool {
+	feeds, failures := askAllNodes(s.ctx, &s.nodes, func(ctx context.Context, node *Client) (*verifiedFeed, error) {
+		feed := newVerifiedFeed(&s.options, new(newFailover(node, nil)))
+		return feed, feed.attestEpoch(ctx)
+	})
+	index := slices.Index(failures, nil)
+	if index >= 0 {
+		s.nodes.index, s.verified.file, s.verified.attested = index, feeds[index].file, feeds[index].attested
+	}
+	return index >= 0
+}
+
 // WaitForAttestedTime returns a time that a quorum of roster, or of a later epoch, attests to precede this call.
 // It trusts neither a node nor the host's clock, so it suits the FromTime of a verified subscription.
 func (c *Client) WaitForAttestedTime(ctx context.Context, roster *evidence.RosterFile, fallbacks ...*Client) (evidence.Time, error) {
@@ -98,7 +116,7 @@ func (c *Client) WaitForAttestedTime(ctx context.Context, roster *evidence.Roste
 	if err != nil {
 		return 0, err
 	}
-	return s.verified.attested.earliest.Add(-time.Since(startTime)), nil
+	return s.verified.attested.earliest.Add(startTime.Sub(s.verified.attested.receiptTime)), nil
 }
 
 // readVerifiedEvent is ReadEvent with a roster. Live is evaluated here, since an event may have waited for a slow consumer.

@@ -78,6 +78,9 @@ func restrictFlagValues(command *cobra.Command) {
 		if flag.Name == "dir" || flag.Name == "output" || flag.Name == "cursor-file" {
 			flag.Value = outputPathValue{flag.Value}
 		}
+		if flag.DefValue == "0s" || flag.DefValue == "[]" { // The help omits these zero values only for the types of pflag.
+			flag.DefValue = ""
+		}
 	})
 	for _, subcommand := range command.Commands() {
 		restrictFlagValues(subcommand)

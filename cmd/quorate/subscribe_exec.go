@@ -62,10 +62,10 @@ func (w *execWriter) runScript(lines []byte) error {
 	return err
 }
 
-// wasKilled reports whether a signal has ended the shell or its subshell.
+// wasKilled reports whether a signal has ended the shell or its subshell. No signal gives a code such as the 255 of ssh.
 func wasKilled(state *os.ProcessState) bool {
-	const signalExitCodeOffset = 128
-	return !state.Exited() || state.ExitCode() > signalExitCodeOffset
+	const signalExitCodeOffset, maxSignalNumber = 128, 64
+	return !state.Exited() || state.ExitCode() > signalExitCodeOffset && state.ExitCode() <= signalExitCodeOffset+maxSignalNumber
 }
 
 // createInput returns a file in memory with lines. Unlike a pipe, it stays whole if subscribe is killed.

@@ -22,3 +22,15 @@ func TestExecCommandHasItsWholeInputAndKeepsItsLock(t *testing.T) {
 		t.Errorf("the command has read %d bytes with the error %v, expected %d", len(output), err, len(lines))
 	}
 }
+
+// A daemon that the command has started keeps the descriptor of the lock, so only the removal of that file frees the next run.
+func TestExecCommandThatExitsWith255ReleasesItsLock(t *testing.T) {
+	t.Parallel()
+	writer := &execWriter{ctx: t.Context(), command: &cobra.Command{}, script: "exit 255", cursorPath: filepath.Join(t.TempDir(), "cursor")}
+	if _, err := writer.Write([]byte("a line\n")); err == nil {
+		t.Error("the write has succeeded, expected the exit status")
+	}
+	if _, err := os.Stat(writer.cursorPath + ".lock"); !os.IsNotExist(err) {
+		t.Errorf("the lock file has the error %v, expected that it does not exist", err)
+	}
+}

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"time"
@@ -21,6 +22,8 @@ type timeRangeFlags struct {
 	from, to, asOf string
 	// resolveTimes sets resolvedAsOf.
 	resolvedAsOf *evidence.Time
+	// startTime, unless it is zero, is the host's time from which relative times count, however long resolveTimes waits for a node.
+	startTime time.Time
 }
 
 func (f *timeRangeFlags) addFlags(command *cobra.Command) {
@@ -31,7 +34,7 @@ func (f *timeRangeFlags) addFlags(command *cobra.Command) {
 // resolveTimes returns nil for an unset flag. Relative times use the group's clock, which
 // stamped the bulletins, unless the node has no trusted time.
 func (f *timeRangeFlags) resolveTimes(command *cobra.Command, node *client.Client) (from, to *evidence.Time, err error) {
-	now := time.Now()
+	now := cmp.Or(f.startTime, time.Now())
 	if timearg.IsRelative(f.from) || timearg.IsRelative(f.to) || timearg.IsRelative(f.asOf) {
 		ctx, cancel := context.WithTimeout(command.Context(), lookupTimeout)
 		defer cancel()
@@ -40,8 +43,10 @@ func (f *timeRangeFlags) resolveTimes(command *cobra.Command, node *client.Clien
 			printNotice(command, "the node has no trusted time, so relative times use this host's clock")
 		case err != nil:
 			return nil, nil, err
-		default:
+		case f.startTime.IsZero():
 			now = trusted.Latest.ToTime()
+		default:
+			now = trusted.Latest.ToTime().Add(-time.Since(f.startTime))
 		}
 	}
 	return f.resolveTimesAt(now)

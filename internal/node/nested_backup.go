@@ -29,6 +29,8 @@ func checkNestedBackup(directory string) error {
 			return nil //nolint:nilerr // An unreadable directory, such as lost+found, is no backup of this user.
 		case slices.ContainsFunc(storePrefixes, func(prefix string) bool { return strings.HasPrefix(entry.Name(), prefix) }):
 			return fs.SkipDir
+		case slices.Contains(store.ForeignDirectoryNames, entry.Name()):
+			return fs.SkipDir
 		case store.HasManifest(store.Options{Directory: path}):
 			return fmt.Errorf("%w: data_dir is marked as restored, and has another data directory at %s: if that is the backup, "+
 				"restore it again so that its files are directly in %s, and otherwise move it out", store.ErrIncompatible, path, directory)

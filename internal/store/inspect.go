@@ -103,7 +103,7 @@ func checkTreeAccess(root string, fileMode uint32) error {
 		case err != nil:
 		case !entry.IsDir():
 			err = checkAccess(path, fileMode)
-		case slices.Contains(foreignDirectoryNames, entry.Name()):
+		case slices.Contains(ForeignDirectoryNames, entry.Name()):
 			return fs.SkipDir
 		default:
 			err = checkAccess(path, unix.R_OK|unix.W_OK|unix.X_OK)
@@ -115,8 +115,8 @@ func checkTreeAccess(root string, fileMode uint32) error {
 	})
 }
 
-// foreignDirectoryNames belong to the file system.
-var foreignDirectoryNames = []string{"lost+found", ".snapshot", ".snapshots", ".zfs"}
+// ForeignDirectoryNames belong to the file system.
+var ForeignDirectoryNames = []string{"lost+found", ".snapshot", ".snapshots", ".zfs"}
 
 func checkAccess(path string, mode uint32) error {
 	if err := unix.Access(path, mode); err != nil {
