@@ -17,7 +17,8 @@ var leaves = strings.Fields(`evidence codec merkle ed25519x8 jsonlimit jsonline 
 
 // allowedImports restricts its packages, beside the leaves.
 var allowedImports = map[string]string{
-	"client": "attestation timefile upstream", "attestation": "", "upstream": "attestation", "clock": "", "addressbook": "",
+	"client": "attestation chainproof timefile upstream", "attestation": "", "chainproof": "", "upstream": "attestation chainproof",
+	"clock": "", "addressbook": "",
 	"timefile": "clock", "store/framing": "", "store/periodfile": "",
 	"store/superblock": "store/framing", "store/wal": "store/framing", "store/index": "store/framing",
 
