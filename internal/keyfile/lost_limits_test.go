@@ -52,6 +52,15 @@ func TestEarlierFileWithoutAFinalLineBreakKeepsItsRights(t *testing.T) {
 	}
 }
 
+func TestEveryKindOfLineBreakKeepsTheLimits(t *testing.T) {
+	for _, terminator := range []string{"\n", "\r\n", "\r"} {
+		tokens, _, err := keyfile.ReadNodeTokens(writeFile(t, strings.ReplaceAll(buildLimitedFile(t), "\n", terminator)), "")
+		if err != nil || len(tokens) != 2 || tokens[1].IDPrefix != "equities-" {
+			t.Errorf("%q gives the tokens %v and the error %v, expected two, the second with its id prefix", terminator, tokens, err)
+		}
+	}
+}
+
 func TestReplacementOfADeletedTokenNeedsItsLimits(t *testing.T) {
 	text := buildLimitedFile(t)
 	path := writeFile(t, text[:strings.LastIndex(text[:len(text)-1], "\n")+1])

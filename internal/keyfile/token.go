@@ -46,10 +46,10 @@ func readAcceptedTokens(path string) ([]Token, error) {
 	return readValidTokens(path, validateTokenStrength)
 }
 
-// readLines keeps the line terminators.
+// readLines keeps the line terminators, and takes a lone carriage return for one. A comment would otherwise hide the later lines.
 func readLines(path string) ([]string, error) {
 	text, err := textfile.Read(path)
-	return slices.Collect(strings.Lines(string(text))), err
+	return slices.Collect(strings.Lines(strings.NewReplacer("\r\n", "\r\n", "\r", "\n").Replace(string(text)))), err
 }
 
 // readValidTokens returns the tokens that pass validate, and an error for the first line that does not.
