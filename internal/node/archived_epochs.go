@@ -18,7 +18,8 @@ func (n *Node) adoptArchivedEpochs() (hasAdopted bool, _ error) {
 	}
 	latest := slices.MaxFunc(epochs, func(left, right periodfile.LaterEpoch) int { // A later recovery has rolled back the other branch.
 		return cmp.Or(cmp.Compare(left.Rosters.GetSequenceFloor(), right.Rosters.GetSequenceFloor()),
-			cmp.Compare(left.Rosters.Roster.Epoch, right.Rosters.Roster.Epoch))
+			cmp.Compare(left.Rosters.Roster.Epoch, right.Rosters.Roster.Epoch),
+			cmp.Compare(left.Rosters.PreviousClosing.Certificate.Expiry, right.Rosters.PreviousClosing.Certificate.Expiry))
 	})
 	for _, file := range latest.Rosters.ListEpochs()[n.roster.Epoch:] {
 		file.Addresses = nil

@@ -14,16 +14,17 @@ import (
 )
 
 // archiveSecondEpoch gives h the files of sequences 1 to 4 of member 0, of which the last is of epoch 2.
-func (c *cluster) archiveSecondEpoch(h *host, addedNames ...string) {
+// It returns the links of epoch 1.
+func (c *cluster) archiveSecondEpoch(h *host, addedNames ...string) []evidence.Delivery {
 	c.t.Helper()
-	links, _ := c.buildLongChain(4)
-	c.archiveLinks(h, links)
+	closedLinks, _ := c.buildLongChain(4)
+	c.archiveLinks(h, closedLinks)
 	first, now := testroster.Epoch{Group: c.Group, File: c.NewRosterFile()}, evidence.Time(time.Now().Add(-time.Minute).UnixNano())
 	heads := first.GetStartHeads()
-	heads[0] = links[3].GetHead()
+	heads[0] = closedLinks[3].GetHead()
 	second := first.Adopt(first.NewSuccessor(nil, addedNames), heads, now)
 	heads, now = second.GetStartHeads(), now.Add(time.Second)
-	links = second.Deliver(heads, now, second.SignOpening(0, 1, heads[0]))
+	links := second.Deliver(heads, now, second.SignOpening(0, 1, heads[0]))
 	links = append(links, second.Deliver(heads, now, second.SignBatch(0, heads[0], now, evidence.Content{}))...)
 	lost, err := store.Open(store.Options{
 		Directory: c.t.TempDir(), FS: disktest.Adapt(h.disk), Roster: second.Roster, Rosters: second.File, Self: h.settings.Self,
@@ -33,11 +34,41 @@ func (c *cluster) archiveSecondEpoch(h *host, addedNames ...string) {
 	c.requireNoError(err)
 	c.requireNoError(lost.Commit([]store.Write{{Deliveries: links}}))
 	c.requireNoError(errors.Join(lost.ArchivePeriods(c.t.Context(), evidence.Time(time.Now().UnixNano()), nil), lost.Close()))
+	return closedLinks
 }
 
 func TestRestoredGroupAdoptsTheEpochOfALaterArchiveFile(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 4)
+	c.archiveSecondEpoch(c.hosts[3])
+	c.startRestoredNodes()
+	c.requireLosses(c.hosts, 4)
+}
+
+// A restore under a release with three phases has undone the closing, and the group has delivered the sequences 4 to 6 in epoch 1.
+func TestRestoredGroupAdoptsNoEpochThatAnEarlierRestoreHasUndone(t *testing.T) {
+	t.Parallel()
+	for name, keepLinks := range map[string]func(*cluster, *host, []evidence.Delivery){
+		"data_dir": (*cluster).storeLinks, "archive_dir": (*cluster).archiveLinks,
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := newThreePhaseCluster(t)
+			links, now := c.archiveSecondEpoch(c.hosts[3]), evidence.Time(time.Now().Add(-20*time.Second).UnixNano())
+			heads := make([]evidence.Head, len(c.hosts))
+			for heads[0] = links[3].GetHead(); len(links) < 7; {
+				links = append(links, c.Deliver(heads, now, c.SignBatch(0, heads[0], now, evidence.Content{}))...)
+			}
+			keepLinks(c, c.hosts[3], links)
+			c.startRestoredNodes()
+			c.requireLosses(c.hosts, 6)
+		})
+	}
+}
+
+func TestRestoredGroupAdoptsTheSuccessorOfAThreePhaseEpoch(t *testing.T) {
+	t.Parallel()
+	c := newThreePhaseCluster(t)
 	c.archiveSecondEpoch(c.hosts[3])
 	c.startRestoredNodes()
 	c.requireLosses(c.hosts, 4)

@@ -48,7 +48,7 @@ func (s *Store) HasLaterArchiveFiles() bool {
 		if a.lacksLastFrame { // A file can have the links of that frame.
 			linkCount = math.MaxUint64
 		}
-		return a.periodFiles != nil && a.periodFiles.HasLaterFile(linkCount), nil
+		return a.periodFiles != nil && a.periodFiles.HasLaterFile(linkCount, a.getTimeFloor()), nil
 	})
 	return hasLaterFile
 }
@@ -61,7 +61,7 @@ func (s *Store) ListLaterEpochs() ([]periodfile.LaterEpoch, error) {
 	} else if err := files.CheckMount(); err != nil {
 		return nil, err
 	}
-	return files.ListLaterEpochs()
+	return files.ListLaterEpochs(s.GetTimeFloor())
 }
 
 // HasQuarantinedFiles reports whether the directory has the files of an earlier store that lost its manifest.

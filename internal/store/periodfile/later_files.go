@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strconv"
+	"strings"
 
 	"github.com/hillcrest-clearing/quorate/evidence"
 )
@@ -19,14 +20,14 @@ type LaterEpoch struct {
 	Description string
 }
 
-// HasLaterFile reports whether d has a file with an ordinal of at least linkCount, or its parent a file of an epoch that descends
-// from that of d. An unreadable directory shows no file.
-func (d *Directory) HasLaterFile(linkCount uint64) bool {
+// HasLaterFile reports whether d has a file with an ordinal of at least linkCount, or ListLaterEpochs a result for timeFloor.
+// An unreadable directory shows no file.
+func (d *Directory) HasLaterFile(linkCount uint64, timeFloor evidence.Time) bool {
 	groupNames, _ := d.fs.List(d.path)
 	if slices.ContainsFunc(groupNames, func(name string) bool { return d.hasOrdinalFrom(name, linkCount) }) {
 		return true
 	}
-	epochs, _ := d.ListLaterEpochs()
+	epochs, _ := d.ListLaterEpochs(timeFloor)
 	return len(epochs) > 0
 }
 
@@ -40,7 +41,9 @@ func (d *Directory) hasOrdinalFrom(groupName string, ordinal uint64) bool {
 }
 
 // ListLaterEpochs returns an element for each sibling of d with such a file. It continues after a failed read, and returns that error too.
-func (d *Directory) ListLaterEpochs() (epochs []LaterEpoch, failure error) {
+// timeFloor is that of the store. A release with three phases continues a restored epoch, so a link that is stamped after
+// a closing shows that a restore has undone it. The epochs that follow such a closing are omitted.
+func (d *Directory) ListLaterEpochs(timeFloor evidence.Time) (epochs []LaterEpoch, failure error) {
 	names, err := d.fs.List(filepath.Dir(d.path))
 	failure = ignoreAbsence(err)
 	for _, name := range slices.Sorted(slices.Values(names)) {
@@ -53,7 +56,46 @@ func (d *Directory) ListLaterEpochs() (epochs []LaterEpoch, failure error) {
 			epochs = append(epochs, found)
 		}
 	}
-	return epochs, failure
+	if len(epochs) == 0 || d.roster.IsTwoPhase() {
+		return epochs, failure
+	}
+	for _, name := range names {
+		if strings.HasPrefix(name, fmt.Sprint(NamePrefix, d.roster.Epoch, "-")) {
+			fileFloor, err := d.openSibling(name).readTimeFloor()
+			timeFloor, failure = max(timeFloor, fileFloor), errors.Join(failure, err)
+		}
+	}
+	return slices.DeleteFunc(epochs, func(later LaterEpoch) bool {
+		return later.Rosters.FindEpoch(d.roster.Epoch+1).PreviousClosing.Certificate.Expiry < timeFloor
+	}), failure
+}
+
+// readTimeFloor returns the latest Stamp.Earliest in the last segment of the newest intact file of the last group, or 0.
+func (d *Directory) readTimeFloor() (timeFloor evidence.Time, _ error) {
+	var lastFiles []File
+	for first := uint64(0); ; first = d.ComputeGroupEnd(lastFiles[0].First) {
+		files, err := d.ListLaterFiles(first)
+		if err != nil {
+			return 0, err
+		} else if len(files) == 0 {
+			break
+		}
+		lastFiles = files
+	}
+	slices.SortFunc(lastFiles, func(left, right File) int { return strings.Compare(right.Name, left.Name) }) // A name starts with its time.
+	for _, file := range lastFiles {
+		segment, err := d.loadSegment(file, file.End-1)
+		if errors.Is(err, ErrInvalid) {
+			continue
+		} else if err != nil {
+			return 0, fmt.Errorf("%s: %w", d.DescribeFile(file), err)
+		}
+		for _, link := range segment.deliveries {
+			timeFloor = max(timeFloor, link.Stamp.Earliest)
+		}
+		break
+	}
+	return timeFloor, nil
 }
 
 // readLaterEpoch reads up to the first file with intact rosters, since all files of a Directory have the same.
