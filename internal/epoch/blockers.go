@@ -60,10 +60,12 @@ func (c *Closer) recordStatus(peer int) {
 	if record == nil || peer == c.Self || c.isSkipped(peer) {
 		return
 	}
+	// While this member searches too, a faulty one may withhold its denial from all. The repair loop names that one.
+	awaitsSearch := record.ranges != nil && !c.peers[c.Self].status.IsSearching
 	if status == nil || status.Reason != ReasonRecovery {
 		record.isBlocking[peer] = true
 		return
-	} else if status.IsSearching && record.ranges != nil || c.mayHaveDeliveredLock(peer) {
+	} else if status.IsSearching && awaitsSearch || c.mayHaveDeliveredLock(peer) {
 		record.isBlocking[peer] = true
 	}
 	common := narrowRanges(record.ranges, status.MissingLinks)

@@ -47,6 +47,18 @@ func TestMemberThatBlocksARecoveryIsNamed(t *testing.T) {
 	}
 }
 
+// A faulty member keeps the lists of all others provisional, and its own status is final.
+func TestSearchingMemberNamesNoPeerForSearching(t *testing.T) {
+	t.Parallel()
+	s := runRecoveryWithLiar(t, func(s *simulation, p *process, status Status) {
+		p.ListMissingLinks = func(bool) ([]evidence.Loss, bool) { return p.missingLinks, true }
+		p.Step(s.getNow(), 3, &status)
+	})
+	if blockers := s.processes[0].ListRecoveryBlockers(); s.decidedTerms != nil || blockers != nil {
+		t.Errorf("the terms are %v and the blockers %v, expected neither", s.decidedTerms, blockers)
+	}
+}
+
 func TestMemberThatKeepsALossUndeclaredIsNamed(t *testing.T) {
 	t.Parallel()
 	for _, expected := range [][]int{nil, {3}} {

@@ -29,7 +29,8 @@ func (l *Loop) findUnsuppliedDamage(ctx context.Context, e *epoch) *[]store.Hole
 			if e.IsClosed() {
 				lastHeight = min(lastHeight, e.GetRetainedHeads()[sender].Height)
 			}
-			if heights[sender] < lastHeight && (offers.isUnknown[sender] || offers.lowestHeights[sender] <= lastHeight) {
+			if holders := offers.listPossibleHolders(sender, lastHeight); heights[sender] < lastHeight && holders != nil {
+				l.recordPossibleHolders(e, damage, holders)
 				return nil
 			} else if index+1 == len(holes) {
 				delete(unsupplied, sender)

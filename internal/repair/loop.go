@@ -95,6 +95,7 @@ type epoch struct {
 	// claimants is the last argument of logClaimants, which has had it claimCount times in a row.
 	claimants  []string
 	claimCount int
+	stall      stalledList
 	// isExhausted is true while the peers supply none of the last links that the closed part lacks.
 	isExhausted atomic.Bool
 	// unsuppliedDamage is the last result of findUnsuppliedDamage, or nil while archive_dir may have more links.

@@ -90,6 +90,8 @@ type survey struct {
 	lowestHeights []uint64
 	// offeringPeers has, by sender, the peers that offer any link.
 	offeringPeers map[int][]int
+	// answers has, by peer and sender, the offered height. An absent answer has unknownHeight.
+	answers map[int][]uint64
 	// isUnknown is indexed by sender. It is true if a peer has not answered, or cannot tell yet.
 	isUnknown []bool
 	// isSearching is true if a peer cannot tell yet.
@@ -99,6 +101,7 @@ type survey struct {
 func newSurvey(senderCount int) survey {
 	return survey{
 		lowestHeights: slices.Repeat([]uint64{noHeight}, senderCount), offeringPeers: map[int][]int{}, isUnknown: make([]bool, senderCount),
+		answers: map[int][]uint64{},
 	}
 }
 
@@ -153,13 +156,26 @@ func (s *survey) addAnswer(peer int, answer []byte) {
 	reader := codec.NewReader(answer)
 	heights := readHeights(reader, len(s.lowestHeights))
 	isAbsent := reader.Finish() != nil
+	if s.answers[peer] = heights; isAbsent {
+		clear(heights)
+	}
 	for sender, height := range heights {
-		if isAbsent || height == unknownHeight {
+		if height == unknownHeight {
 			s.isUnknown[sender], s.isSearching = true, s.isSearching || !isAbsent
 		} else if height != noHeight {
 			s.lowestHeights[sender], s.offeringPeers[sender] = min(s.lowestHeights[sender], height), append(s.offeringPeers[sender], peer)
 		}
 	}
+}
+
+// listPossibleHolders returns the peers that have not denied every link of sender up to lastHeight.
+func (s *survey) listPossibleHolders(sender int, lastHeight uint64) (peers []int) {
+	for peer, heights := range s.answers {
+		if heights[sender] <= lastHeight {
+			peers = append(peers, peer)
+		}
+	}
+	return peers
 }
 
 // listHoles returns the links above heights that all peers lack, and above which one of them has a link.
