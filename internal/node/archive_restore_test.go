@@ -235,3 +235,29 @@ func TestRestoredMemberFetchesTheRestOfARunInWhichItsArchiveEnds(t *testing.T) {
 	c.waitForRecords(restored, 1, 20, 24, 29)
 	c.waitUntil("a store without damage", func() bool { return len(restored.listDamage()) == 0 })
 }
+
+func TestSingleRestoredNodeFetchesTheLinksOfAMissingFile(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 4)
+	links, _ := c.buildLongChain(30)
+	restored := c.hosts[3]
+	for _, host := range c.hosts[:3] {
+		c.storeLinks(host, links)
+	}
+	c.archiveLinks(restored, links)
+	c.requireNoError(restored.disk.Remove(listOldFiles(restored, 8)[0]))
+	c.markRestored(restored, restored.disk)
+	for _, host := range c.hosts {
+		c.startNode(host)
+	}
+	c.waitUntilReady(restored)
+	for sequence := uint64(1); sequence < 30; sequence++ {
+		c.waitUntil("each record", func() bool {
+			_, err := restored.history.GetRecord(0, sequence)
+			return err == nil
+		})
+	}
+	if restored.service.GetNode().roster.IsRecovery() {
+		t.Error("the group has recovered, expected a rejoin")
+	}
+}

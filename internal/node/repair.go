@@ -61,8 +61,8 @@ func (n *Node) listAwaitedPeers() (peers []int) {
 func (n *Node) newAdoption(part *history.Part) store.Adoption {
 	adoption := store.Adoption{
 		Now: evidence.Time(time.Now().UnixNano()), AddProcessors: n.service.environment.AddProcessors,
-		WaitsForAccess: n.superblock.IsCopy(),
-		IsOnBranch:     func(ctx context.Context, links []evidence.Delivery) bool { return n.isOnBranch(ctx, part, links) },
+		WaitsForAccess: n.superblock.IsCopy(), IsGroupIntact: n.isGroupIntact,
+		IsOnBranch: func(ctx context.Context, links []evidence.Delivery) bool { return n.isOnBranch(ctx, part, links) },
 	}
 	if n.pinLogs[part.File.Roster.Epoch].RequiresProofs() {
 		adoption.SelectProven = func(ctx context.Context, links []evidence.Delivery) []evidence.Delivery {
@@ -70,6 +70,18 @@ func (n *Node) newAdoption(part *history.Part) store.Adoption {
 		}
 	}
 	return adoption
+}
+
+// isGroupIntact reports whether n-q+1+f peers have caught up and vote, which suffices for the rejoin of a copy.
+func (n *Node) isGroupIntact() bool {
+	votingCount := 0
+	for member, peer := range n.network.GetPeers() {
+		// A restored peer reports a failed source before it has caught up.
+		if member != n.self && peer.Reachable && isContributing(peer.ServiceState) {
+			votingCount++
+		}
+	}
+	return votingCount >= n.roster.GetMemberCount()-n.roster.GetQuorumSize()+1+n.roster.GetFaultBound()
 }
 
 // selectProven waits for every peer while the node is not live: after a restore, one backup may have the only proof of links.

@@ -37,6 +37,8 @@ type Adoption struct {
 	WaitsForAccess bool
 	// PrecedesRecovery is true if the group may declare the links lost that the store lacks. It overrides Options.OmitsOlderLinks.
 	PrecedesRecovery bool
+	// IsGroupIntact is nil, or reports whether the node will rejoin without a recovery. The peers then supply a missing file's links.
+	IsGroupIntact func() bool
 	// AddProcessors, if not nil, is called before files are verified, and its result afterwards.
 	AddProcessors func() (restore func())
 	// Fetch supplies the links between two files, if there are Ends. Otherwise the adoption ends at the first gap.

@@ -58,7 +58,8 @@ func (d *adopter) importFiles(ctx context.Context) (hasAdvanced bool, err error)
 	return isContinued, nil
 }
 
-// startImport returns nil unless a file has appeared since the last complete import. It fails while a file is missing.
+// startImport returns nil unless a file has appeared since the last complete import.
+// It fails while a file is missing whose links a recovery may declare lost.
 func (d *adopter) startImport(ctx context.Context) (*fileImport, error) {
 	files, err := d.listAllFiles()
 	importedFiles, linkCount := d.store.retention.importedFiles, d.writer.archive.getLinkCount()
@@ -68,8 +69,10 @@ func (d *adopter) startImport(ctx context.Context) (*fileImport, error) {
 	}) {
 		d.store.retention.offer.Store(nil)
 		return nil, err
-	} else if err := d.files.CheckContinuity(periodfile.Span{First: linkCount, End: d.computeEndOrdinal()}); err != nil {
-		return nil, fmt.Errorf("import archive files: %w", err)
+	} else if d.PrecedesRecovery || d.IsGroupIntact == nil || !d.IsGroupIntact() {
+		if err := d.files.CheckContinuity(periodfile.Span{First: linkCount, End: d.computeEndOrdinal()}); err != nil {
+			return nil, fmt.Errorf("import archive files: %w", err)
+		}
 	}
 	r := &fileImport{adopter: d, listedFiles: files, tips: d.store.GetHeads()}
 	tracedFiles, err := d.traceProvenFiles(ctx, files)
