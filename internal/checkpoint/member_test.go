@@ -31,10 +31,10 @@ type simulation struct {
 	// signsAnything selects what the faulty members do.
 	signsAnything bool
 	now, loadEnd  time.Duration
-	// Until outrankedAt, each member holds a lock of the last sender that is never delivered.
-	outrankedAt  time.Duration
-	inFlight     []flight
-	messageCount int
+	// Until outrankedAt, each member holds a lock of the last sender that is never delivered. It has taken that at lockedAt.
+	outrankedAt, lockedAt time.Duration
+	inFlight              []flight
+	messageCount          int
 	// kept is indexed by member.
 	kept [][]*evidence.Checkpoint
 }
@@ -92,7 +92,7 @@ func (s *simulation) getView(member int) *View {
 		if heights[0] = view.Delivered[0].Height; member < s.GetQuorumSize() {
 			heights[0] = max(heights[0], s.computeLengths(min(s.now, time.Duration(lockedBy-startTime)))[0].Height)
 		}
-		if s.now < s.outrankedAt && lockedBy >= startTime {
+		if s.now < s.outrankedAt && lockedBy >= startTime.Add(s.lockedAt) {
 			heights[len(heights)-1] = 1
 		}
 		return heights
