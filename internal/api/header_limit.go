@@ -19,6 +19,8 @@ type headerLimiter struct {
 	size, limit int
 	// lineCount counts the line ends that net/http has read since the last request.
 	lineCount int
+	// isRefused ends all reads. net/http ignores an error at the end of a field, and reads again.
+	isRefused bool
 }
 
 const headerRefusal = "HTTP/1.1 431 Request Header Fields Too Large\r\nConnection: close\r\nContent-Length: 0\r\n\r\n"
@@ -82,7 +84,7 @@ func (l *headerLimiter) limitLines(data []byte) (size int) {
 func (l *headerLimiter) refuseRequest(socket net.Conn) error {
 	const closeDelay = 500 * time.Millisecond
 	stream := l.stream
-	*l = headerLimiter{}
+	*l = headerLimiter{isRefused: true}
 	go func() { _, _ = io.WriteString(stream, headerRefusal) }() // It blocks while the caller is in a TLS handshake.
 	time.Sleep(closeDelay)
 	socket.Close()

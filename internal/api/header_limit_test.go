@@ -83,6 +83,20 @@ func TestHeaderFieldsAreLimitedAndLinesOfABodyAreNot(t *testing.T) {
 	}
 }
 
+// net/http ignores the error of a read that follows a field. It would parse the unread rest, and call the handler.
+func TestNoReadSucceedsAfterTheRefusalOfAHeader(t *testing.T) {
+	socket, peer := net.Pipe()
+	defer peer.Close()
+	holder := &connection{raw: socket}
+	stream := &resumedStream{duplexStream: holder, holder: holder, unread: []byte("a:\r\n\r\n")}
+	holder.header = headerLimiter{stream: socket, lineCount: maxHeaderLineCount}
+	for range 2 {
+		if size, err := stream.Read(make([]byte, 100)); size > 0 || err == nil {
+			t.Fatalf("the read returns %d bytes and the error %v, expected only an error", size, err)
+		}
+	}
+}
+
 func TestPlainRequestToATLSPortGetsTheReason(t *testing.T) {
 	socket := requireValue(net.Dial("tcp", newTLSFixture(t).startServer().server.GetAddress()))(t)
 	defer socket.Close()

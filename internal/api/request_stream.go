@@ -35,7 +35,7 @@ func newStream(holder *connection, tlsConfig *tls.Config, logger *slog.Logger) *
 
 func (s *resumedStream) Read(buffer []byte) (size int, err error) {
 	header := &s.holder.header
-	if s.logger != nil && !s.completeHandshake() {
+	if header.isRefused || s.logger != nil && !s.completeHandshake() {
 		return 0, io.EOF
 	} else if header.lineCount == maxHeaderLineCount {
 		return 0, header.refuseRequest(s.holder.raw)
