@@ -9,5 +9,5 @@ To renumber the links after the repair would need a second rebuild, and would re
 
 **Cost.** Reads of several senders below the last guess pay for the merge, as after an upgrade. An order that an earlier release has guessed stays, since nothing records it.
 
-**Test.** `TestLinksWhoseOrderARebuildHasGuessedAreReadInOrder`. The store's oracle required the guessed order. It now requires the merged one. For a filter with a term it requires only each sender's order,
-since a link that is not indexed again takes part in every merge, and the oracle's stamps do not ascend within a sender.
+**Test.** `TestLinksWhoseOrderARebuildHasGuessedAreReadInOrder`. The store's oracle required the guessed order. It now requires the merged one. A link that is not indexed again takes part in the merge for every term.
+While there is one, a filter with a term may get any order in which each halt precedes its correction, and only a late link passes an earlier one.

@@ -135,6 +135,9 @@ func checkReads(t *testing.T, store *Store, m model) (damage error) {
 	if store.archive.isCatchUpPending() { // A store of an earlier release has all links of m.
 		requireNoError(t, store.EndCatchUp())
 	}
+	if _, hasUnindexed := store.archive.getRuns(); !hasUnindexed {
+		m.isOrderGuessed = false // Only the matching links take part in the merge, so m determines it.
+	}
 	heads := m.computeHeads()
 	if !reflect.DeepEqual(store.GetHeads(), heads) {
 		t.Fatalf("heads are %+v, expected %+v", store.GetHeads(), heads)
@@ -165,7 +168,7 @@ func checkReads(t *testing.T, store *Store, m model) (damage error) {
 	return damage
 }
 
-// adoptMerge returns expected, with the senders interleaved as in actual if m does not determine that. Until a lost link is indexed
+// adoptMerge returns expected, with the senders interleaved as in actual wherever allowsNext admits that. Until a lost link is indexed
 // again, it takes part in the merge of late links for every term, and the workload's stamps do not ascend within a sender.
 func (m model) adoptMerge(filter Filter, expected []evidence.Record, actual []StoredRecord) (merged []evidence.Record) {
 	if filter.Range, filter.Sender = nil, nil; !m.isOrderGuessed || reflect.DeepEqual(filter, Filter{}) {
@@ -173,12 +176,46 @@ func (m model) adoptMerge(filter Filter, expected []evidence.Record, actual []St
 	}
 	remaining := slices.Clone(expected)
 	for _, read := range actual {
-		if index := slices.IndexFunc(remaining, func(record evidence.Record) bool { return record.Sender == read.Sender }); index >= 0 {
-			merged = append(merged, remaining[index])
-			remaining = slices.Delete(remaining, index, index+1)
+		index := slices.IndexFunc(remaining, func(record evidence.Record) bool { return record.Sender == read.Sender })
+		if index < 0 || !m.allowsNext(&remaining[index], remaining) {
+			break
 		}
+		merged = append(merged, remaining[index])
+		remaining = slices.Delete(remaining, index, index+1)
 	}
 	return append(merged, remaining...)
+}
+
+// allowsNext reports whether a merge in which any further links take part can return next before all others of unread.
+func (m model) allowsNext(next *evidence.Record, unread []evidence.Record) bool {
+	ordinal := m.findOrdinal(next)
+	stamp := m.deliveries[ordinal].Stamp
+	for index := range unread {
+		other := m.findOrdinal(&unread[index])
+		if unread[index].Sender == next.Sender {
+			continue
+		}
+		// A link passes one that is stored earlier only if it is late for that one or a preceding one, below unsortedEnd.
+		isLate := slices.ContainsFunc(m.deliveries[:min(uint64(other)+1, m.unsortedEnd)], func(link evidence.Delivery) bool {
+			return link.GetBatch() != nil && stamp.Latest < link.Stamp.Earliest
+		})
+		// A halt precedes its correction, unless a predecessor in its chain ends too late.
+		isHalt := !slices.ContainsFunc(m.deliveries[:other+1], func(link evidence.Delivery) bool {
+			return link.GetBatch() != nil && link.Ready.Sender == m.deliveries[other].Ready.Sender && link.Stamp.Latest >= stamp.Earliest
+		})
+		if other < ordinal && !isLate || isHalt && uint64(min(ordinal, other)) < m.unsortedEnd {
+			return false
+		}
+	}
+	return true
+}
+
+// findOrdinal returns that of the link of record.
+func (m model) findOrdinal(record *evidence.Record) int {
+	return slices.IndexFunc(m.deliveries, func(link evidence.Delivery) bool {
+		batch := link.GetBatch()
+		return batch != nil && testGroup.Members[batch.Sender].Name == record.Sender && batch.GetLastSequence() >= record.Sequence
+	})
 }
 
 func checkSenderReads(store *Store, m model, sender int, check func(description string, readErr, difference error)) {
