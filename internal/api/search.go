@@ -23,32 +23,44 @@ const clusterPrefixSize = 8
 type searchToken struct {
 	// completeThrough is 0 if the answer may be partial.
 	completeThrough evidence.Time
-	skipsUnfetched  bool
 	snapshot        []uint64
-	after           *store.TimeKey
+	// omitted is nil, or has the bulletins that the node of the first page had skipped.
+	omitted []evidence.SequenceRange
+	after   *store.TimeKey
 }
 
 // formatSearchToken returns the unpadded base64url encoding of:
 //
-//	cluster id prefix | complete through i64 | skips unfetched u8 | latest i64 | sender bytes8 | sequence u64 |
-//	count u32 | snapshot: uvarints
+//	cluster id prefix | complete through i64 | has omitted u8 | latest i64 | sender bytes8 | sequence u64 |
+//	count u32 | snapshot: uvarints | omitted, if any: count pairs of uvarints
 func (s *Server) formatSearchToken(token *searchToken) string {
 	buffer := codec.AppendUint64(slices.Clone(s.clusterID[:clusterPrefixSize]), uint64(token.completeThrough))
-	buffer = codec.AppendUint64(codec.AppendBool(buffer, token.skipsUnfetched), uint64(token.after.Latest))
+	buffer = codec.AppendUint64(codec.AppendBool(buffer, token.omitted != nil), uint64(token.after.Latest))
 	buffer = codec.AppendUint64(codec.AppendBytes8(buffer, token.after.Sender), token.after.Sequence)
-	return base64.RawURLEncoding.EncodeToString(codec.AppendList(buffer, token.snapshot, codec.AppendUvarint))
+	buffer = codec.AppendList(buffer, token.snapshot, codec.AppendUvarint)
+	for _, sequences := range token.omitted {
+		buffer = codec.AppendUvarint(codec.AppendUvarint(buffer, sequences.First), sequences.Last)
+	}
+	return base64.RawURLEncoding.EncodeToString(buffer)
 }
 
 func (s *Server) parseSearchToken(text string) (*searchToken, error) {
 	fields, err := base64.RawURLEncoding.DecodeString(text)
 	reader := codec.NewReader(fields)
-	cluster := reader.ReadBytes(clusterPrefixSize)
+	cluster, completeThrough, hasOmitted := reader.ReadBytes(clusterPrefixSize), reader.ReadUint64(), reader.ReadBool()
 	token := &searchToken{
-		completeThrough: evidence.Time(reader.ReadUint64()), skipsUnfetched: reader.ReadBool(),
+		completeThrough: evidence.Time(completeThrough),
 		after: &store.TimeKey{
 			Latest: evidence.Time(reader.ReadUint64()), Sender: string(reader.ReadBytes8()), Sequence: reader.ReadUint64(),
 		},
 		snapshot: codec.ReadList(reader, "sequence", len(fields), reader.ReadUvarint),
+	}
+	if hasOmitted {
+		token.omitted = make([]evidence.SequenceRange, len(token.snapshot))
+		// A token of an earlier release ends here.
+		for sender := 0; sender < len(token.omitted) && len(reader.GetRemaining()) > 0; sender++ {
+			token.omitted[sender] = evidence.SequenceRange{First: reader.ReadUvarint(), Last: reader.ReadUvarint()}
+		}
 	}
 	if err != nil || reader.Finish() != nil {
 		return nil, fmt.Errorf("%w: pass the value exactly as the node returned it, with the same order", store.ErrCursorMalformed)
@@ -86,8 +98,11 @@ func (s *Server) startSearch(query *parameters) (*searchToken, error) {
 		}
 		return token, err
 	}
-	token := &searchToken{snapshot: s.history.ListLastSequences(), skipsUnfetched: allowsStale && s.history.HasUnfetchedBulletins()}
-	if completeThrough := query.completeness.CompleteThrough; completeThrough != nil && !token.skipsUnfetched {
+	token := &searchToken{snapshot: s.history.ListLastSequences()}
+	if allowsStale {
+		token.omitted = s.history.ListUnfetchedRanges(token.snapshot)
+	}
+	if completeThrough := query.completeness.CompleteThrough; completeThrough != nil && token.omitted == nil {
 		token.completeThrough = *completeThrough
 	}
 	return token, nil
@@ -101,7 +116,7 @@ func (s *Server) serveSearch(ctx context.Context, response http.ResponseWriter, 
 	if err != nil {
 		return toPageProblem(err, query.readText("page_token"))
 	}
-	search.Snapshot, search.After, search.SkipsUnfetched = token.snapshot, token.after, token.skipsUnfetched
+	search.Snapshot, search.After, search.Omitted = token.snapshot, token.after, token.omitted
 	page, err := s.history.Search(ctx, *search)
 	switch isAhead := errors.Is(err, store.ErrCursorInvalid); {
 	case isAhead && query.completeness == nil:
@@ -121,7 +136,7 @@ func (s *Server) serveSearch(ctx context.Context, response http.ResponseWriter, 
 		trailer.NextPageToken = s.formatSearchToken(token)
 	}
 	// A stream from the snapshot would miss the bulletins that an upper bound, or the start from a checkpoint, has left out.
-	if !token.skipsUnfetched && query.readText("as_of") == "" && query.readText("to_time") == "" {
+	if token.omitted == nil && query.readText("as_of") == "" && query.readText("to_time") == "" {
 		trailer.Position = &client.Position{Cluster: s.clusterID.String(), After: client.Sequences{}}
 		for sender, name := range s.history.ListSenderNames()[:len(token.snapshot)] {
 			if sequence := token.snapshot[sender]; sequence > 0 {

@@ -8,6 +8,7 @@ import (
 
 	"github.com/hillcrest-clearing/quorate/client"
 	"github.com/hillcrest-clearing/quorate/evidence"
+	"github.com/hillcrest-clearing/quorate/internal/store"
 )
 
 // deliverKeyed delivers one batch of items, each TOPIC/KEY/BODY.
@@ -124,4 +125,36 @@ func TestPageTokenOfANodeThatIsAheadIsNotInvalid(t *testing.T) {
 		behind.status.Live, behind.catchUp = true, func() { behind.deliverTexts(0, "", "first", "second") }
 	})
 	expectEqual(t, "record count", len(decodeResponse[client.Page](behind.sendRequest(target+token, "").requireStatus(200)).Records), 1)
+}
+
+func TestPartialSearchOmitsTheSameBulletinsAtEachNode(t *testing.T) {
+	const target = "GET /v1/bulletins?latest_per_key=true&limit=1&allow_stale=true&page_token="
+	// startNode returns a node that has skipped the first skippedCount bulletins of node-1. Those are the latest of XYZ.
+	startNode := func(skippedCount int) *fixture {
+		f, resumedAt := newFixture(t), startTime.Add(time.Minute)
+		links := f.group.Deliver(f.heads, resumedAt, f.group.SignOpening(1, 1, f.heads[1]))
+		for _, key := range []string{"XYZ", "XYZ", ""} {
+			content := evidence.Content{Headers: map[string]string{evidence.KeyHeader: key}, Body: []byte("resumed")}
+			links = append(links, f.group.Deliver(f.heads, resumedAt, f.group.SignBatch(1, f.heads[1], resumedAt, content))...)
+		}
+		if skippedCount > 0 {
+			requireValue(f.store.StartAt(links[skippedCount+1:skippedCount+2], resumedAt))(t)
+			links = links[skippedCount+2:]
+		}
+		requireNoError(t, f.store.Commit([]store.Write{{Deliveries: links}}))
+		f.deliverKeyed(0, "halt/XYZ/halted", "halt/ABC/halted")
+		return f.startServer()
+	}
+	listKeys := func(first, others *fixture) (keys string) {
+		for node, token := first, ""; keys == "" || token != ""; node = others {
+			page := decodeResponse[client.Page](node.sendRequest(target+token, "").requireStatus(200))
+			keys, token = keys+page.Records[0].GetKey()+" ", page.NextPageToken
+		}
+		return keys
+	}
+	skippingOne, skippingBoth := startNode(1), startNode(2)
+	expectEqual(t, "keys", listKeys(skippingBoth, startNode(0)), "XYZ ABC ")
+	expectEqual(t, "keys", listKeys(skippingBoth, skippingOne), "XYZ ABC ")
+	token := decodeResponse[client.Page](skippingOne.sendRequest(target, "").requireStatus(200)).NextPageToken
+	skippingBoth.sendRequest(target+token, "").expectProblem(client.CodeCatchingUp, "still fetching")
 }

@@ -30,6 +30,9 @@ type Search struct {
 	Limit int
 	// Snapshot is a result of ListLastSequences, at any node. The search omits later bulletins, so all its pages are of one state.
 	Snapshot []uint64
+	// Omitted is nil, or a result of ListUnfetchedRanges at any node. The search omits those bulletins even if h has them,
+	// and fails if it needs another one that h has skipped. It replaces Filter.SkipsUnfetched.
+	Omitted []evidence.SequenceRange
 	// After is SearchPage.Next of the previous page, or nil for the first.
 	After *store.TimeKey
 }
@@ -43,6 +46,39 @@ type SearchPage struct {
 	Next *store.TimeKey
 }
 
+// ListUnfetchedRanges returns, for each sender of snapshot, a range that encloses its bulletins in snapshot which a start
+// from a checkpoint has skipped, and which are still not stored. It returns nil unless HasUnfetchedBulletins.
+func (h *History) ListUnfetchedRanges(snapshot []uint64) (ranges []evidence.SequenceRange) {
+	for _, part := range h.ListParts() {
+		for member, unfetched := range part.Store.ListUnfetchedRanges() {
+			if unfetched.GetCount() == 0 {
+				continue
+			} else if ranges == nil {
+				ranges = make([]evidence.SequenceRange, len(snapshot))
+			}
+			if sender := part.senders[member]; sender < len(snapshot) && unfetched.First <= snapshot[sender] {
+				ranges[sender].Include(unfetched.First)
+				ranges[sender].Include(min(unfetched.Last, snapshot[sender]))
+			}
+		}
+	}
+	return ranges
+}
+
+// omitsRanges reports whether s omits all of ranges, which is indexed by sender.
+func (s *Search) omitsRanges(ranges []evidence.SequenceRange) bool {
+	for sender, sequences := range ranges {
+		if sequences.GetCount() > 0 && (!s.omitsSequence(sender, sequences.First) || !s.omitsSequence(sender, sequences.Last)) {
+			return false
+		}
+	}
+	return true
+}
+
+func (s *Search) omitsSequence(sender int, sequence uint64) bool {
+	return sender < len(s.Omitted) && s.Omitted[sender].Contains(sequence)
+}
+
 // Search returns one page, or store.ErrCursorInvalid if h lacks a part of the snapshot.
 func (h *History) Search(ctx context.Context, search Search) (page SearchPage, err error) {
 	parts := h.ListParts()
@@ -52,6 +88,7 @@ func (h *History) Search(ctx context.Context, search Search) (page SearchPage, e
 			return page, store.ErrCursorInvalid
 		}
 	}
+	search.SkipsUnfetched = search.Omitted != nil && search.omitsRanges(h.ListUnfetchedRanges(search.Snapshot))
 	result, isCached := h.remainders.takeRemainder(search.formatIdentity(len(parts)), search.After)
 	if !isCached {
 		if result, err = search.findMatches(ctx, parts); err != nil {
@@ -87,7 +124,7 @@ func (s *Search) findMatches(ctx context.Context, parts []*Part) (result remaind
 		}
 		isVisible := func(member int, sequence uint64) bool {
 			sender := part.senders[member]
-			return sender < len(s.Snapshot) && sequence <= s.Snapshot[sender] &&
+			return sender < len(s.Snapshot) && sequence <= s.Snapshot[sender] && !s.omitsSequence(sender, sequence) &&
 				!part.isExcluded(&evidence.Record{Sender: part.File.Roster.Members[member].Name, Sequence: sequence})
 		}
 		search.Sources = append(search.Sources, store.Source{Store: part.Store, Filter: part.convertFilter(s.Filter), IsVisible: isVisible})

@@ -242,14 +242,25 @@ func (a *archive) getFetchedProgress() progress {
 
 // countUnfetched returns the number of bulletins below the base that the older store lacks, and that are not lost.
 func (a *archive) countUnfetched() (count uint64) {
-	if a.progress.base.linkCount == 0 {
-		return 0
-	}
-	for sender, head := range a.getFetchedProgress().heads {
-		fetched := a.skipLostLinks(sender, head.GetLength()).LastSequence
-		count += max(a.progress.base.lengths[sender].LastSequence, fetched) - fetched
+	for _, sequences := range a.listUnfetchedRanges() {
+		count += sequences.GetCount()
 	}
 	return count
+}
+
+// listUnfetchedRanges returns those bulletins by sender, or nil without a base.
+func (a *archive) listUnfetchedRanges() []evidence.SequenceRange {
+	if a.progress.base.linkCount == 0 {
+		return nil
+	}
+	ranges := make([]evidence.SequenceRange, a.roster.GetMemberCount())
+	for sender, head := range a.getFetchedProgress().heads {
+		fetched, skipped := a.skipLostLinks(sender, head.GetLength()).LastSequence, a.progress.base.lengths[sender].LastSequence
+		if fetched < skipped {
+			ranges[sender] = evidence.SequenceRange{First: fetched + 1, Last: skipped}
+		}
+	}
+	return ranges
 }
 
 // findOlderRows is findRows for an ordinal first below the base. It skips the links that are not fetched only if none can match.
@@ -292,6 +303,12 @@ func (s *rowScan) checkUnfetched(a *archive, heads []evidence.Head) error {
 func (s *Store) CountUnfetched() uint64 {
 	count, _ := readArchive(s, func(a *archive) (uint64, error) { return a.countUnfetched(), nil }) // A closed store has none.
 	return count
+}
+
+// ListUnfetchedRanges returns, by sender, the sequences that CountUnfetched counts. It may return nil if there are none.
+func (s *Store) ListUnfetchedRanges() []evidence.SequenceRange {
+	ranges, _ := readArchive(s, func(a *archive) ([]evidence.SequenceRange, error) { return a.listUnfetchedRanges(), nil })
+	return ranges // A closed store has none.
 }
 
 // checkAhead returns the absence error if the scan would meet it later.
