@@ -42,7 +42,7 @@ func newEpochChains(file *evidence.RosterFile, epoch uint64, records *recordBuil
 	memberCount := own.Roster.GetMemberCount()
 	c := &epochChains{
 		roster: own.Roster, records: records, starts: own.ComputeStartSequences(), losses: file.ListLosses(epoch),
-		gaps:   slices.DeleteFunc(file.ListGaps(), func(gap evidence.Gap) bool { return gap.Epoch != epoch }),
+		gaps:   slices.DeleteFunc(file.ListReaderGaps(), func(gap evidence.Gap) bool { return gap.Epoch != epoch }),
 		chains: make([]linkorder.ClosedChain, memberCount), held: linkorder.NewQueue(memberCount), checksumAttemptCount: nodeCount,
 	}
 	if successor := file.FindEpoch(epoch + 1); successor != nil {

@@ -77,10 +77,10 @@ func (b *recordBuilder) addBatch(roster *evidence.Roster, link *evidence.Link) (
 func (b *recordBuilder) addGaps(end evidence.Time, gaps ...evidence.Gap) {
 	lost, hasNewGap := Sequences{}, false
 	for _, gap := range gaps {
-		if !b.selectsSender(gap.Sender) || gap.Last <= b.position.After[gap.Sender] {
+		isLoss := gap.IsLossFor(b.filter.Sender != "", b.position.After[gap.Sender])
+		if !b.selectsSender(gap.Sender) || gap.Last <= b.position.After[gap.Sender] || gap.IsOfFormerMember && !isLoss {
 			continue
 		}
-		isLoss := gap.IsLossFor(b.filter.Sender != "", b.position.After[gap.Sender])
 		b.position.After[gap.Sender], hasNewGap = gap.Last, true
 		if !isLoss || b.filter.FromTime != nil && end < *b.filter.FromTime {
 			b.passed[gap.Sender] = RecordChecksum{Sequence: gap.Last}

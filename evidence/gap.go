@@ -15,6 +15,8 @@ type Gap struct {
 	// PrecedesMembership marks the sequences up to an earlier floor, of a member that the epoch after Epoch adds.
 	// They are skipped in case the restore undid an earlier membership.
 	PrecedesMembership bool
+	// IsOfFormerMember marks such sequences of a member that no epoch has added again yet. Only ListReaderGaps has them.
+	IsOfFormerMember bool
 }
 
 // IsLossFor reports whether a reader that passes g must be told that it may have missed bulletins. position is the last
@@ -56,11 +58,34 @@ func (f *RosterFile) ListRetainedHeads(epoch uint64) []Position {
 
 // ListGaps returns the gaps of the adopted epochs of f, in order of Epoch, Sender and sequence. Those of one epoch and sender
 // neither overlap nor adjoin. It returns nil if f is nil.
-func (f *RosterFile) ListGaps() (gaps []Gap) {
+func (f *RosterFile) ListGaps() []Gap {
 	if f == nil {
 		return nil
 	}
-	usedSequences := map[string]uint64{}
+	gaps, _ := f.collectGaps()
+	return mergeGaps(gaps)
+}
+
+// ListReaderGaps is ListGaps with a gap of each member that was removed before the last recovery, which may have undone its return.
+// That gap is at the end of the epoch before the recovery, until an epoch adds the member again.
+func (f *RosterFile) ListReaderGaps() []Gap {
+	gaps, usedSequences := f.collectGaps()
+	if recovery := f.GetAdopted().FindLastRecovery(); recovery != nil {
+		for sender, used := range usedSequences {
+			if sequences := (SequenceRange{First: used + 1, Last: recovery.Roster.SequenceFloor}); used < sequences.Last {
+				gaps = append(gaps, Gap{
+					Sender: sender, SequenceRange: sequences, Epoch: recovery.Roster.Epoch - 1,
+					PrecedesMembership: true, IsOfFormerMember: true,
+				})
+			}
+		}
+	}
+	return mergeGaps(gaps)
+}
+
+// collectGaps returns the unmerged result of ListGaps, and each sender's last sequence in a closing or a gap.
+func (f *RosterFile) collectGaps() (gaps []Gap, usedSequences map[string]uint64) {
+	usedSequences = map[string]uint64{}
 	for _, successor := range f.GetAdopted().ListEpochs()[1:] {
 		closed := successor.Predecessor.Roster
 		addGap := func(sender string, after, last uint64) {
@@ -82,7 +107,7 @@ func (f *RosterFile) ListGaps() (gaps []Gap) {
 			usedSequences[member.Name] = max(usedSequences[member.Name], floor)
 		}
 	}
-	return mergeGaps(gaps)
+	return gaps, usedSequences
 }
 
 func mergeGaps(gaps []Gap) (merged []Gap) {

@@ -125,12 +125,18 @@ func ReadLosses(reader *Reader) []Loss {
 
 // GetSequenceFloor returns the greatest floor of f and its predecessors, which is the last.
 func (f *RosterFile) GetSequenceFloor() uint64 {
-	for ; f != nil; f = f.Predecessor {
-		if f.Roster.IsRecovery() {
-			return f.Roster.SequenceFloor
-		}
+	if recovery := f.FindLastRecovery(); recovery != nil {
+		return recovery.Roster.SequenceFloor
 	}
 	return 0
+}
+
+// FindLastRecovery returns f or its latest predecessor that is a recovery, or nil.
+func (f *RosterFile) FindLastRecovery() *RosterFile {
+	for f != nil && !f.Roster.IsRecovery() {
+		f = f.Predecessor
+	}
+	return f
 }
 
 // validateSelfSuccession keeps node keys, which alone authorize a self-successor, from changing what identity keys have signed.

@@ -10,6 +10,6 @@ To report it to every reader would stop all subscribers at each later addition o
 
 **Cost.** No node can tell a new member from a returning one. A subscription to one sender that joined after any restore gets one loss error, unless it starts from now or with a later `from_time`.
 
-**Not covered.** A former member whose *return* the restore undid has no gap until it is added once more.
+A former member whose *return* the restore undid is [F561](bug-F561-gap-of-a-former-member.md).
 
 **Tests.** `TestGapBeforeAMembershipIsALossForReadersOfThatSender`, `TestMemberThatJoinsAfterARecoveryCausesNoLoss`.

@@ -169,6 +169,32 @@ func TestGapBeforeAMembershipIsALossForReadersOfThatSender(t *testing.T) {
 	expectEqual(t, "lost sequences of the export", header.Get(client.LostHeader), expected)
 }
 
+// The recovery may have undone a return of node-3.
+func TestGapOfAFormerMemberIsALossForReadersOfThatSender(t *testing.T) {
+	f, floor := newFixture(t), evidence.ComputeSequenceLimit(startTime)
+	f.deliverTexts(3, "", "kept")
+	first := testroster.Epoch{Group: f.group, File: f.group.NewRosterFile()}
+	second := first.Adopt(first.NewSuccessor([]string{"node-3"}, []string{"elm"}), f.heads, f.now)
+	f.enterEpoch(second)
+	f.enterEpoch(second.Recover(evidence.Recovery{SequenceFloor: floor}, f.heads, f.now))
+	expected := fmt.Sprint("node-3:", floor)
+	f.startServer().expectLostInSearch("sender=node-3", expected)
+	f.expectLostInSearch("sender=node-3&from_time="+f.now.String(), "")
+	f.sendRequest("GET /v1/bulletins/node-3/2", "").requireStatus(410).expectProblem(client.CodeNotStored, "sequences 2 to")
+	for _, sequence := range []uint64{1, 2} {
+		options := client.SubscribeOptions{Sender: "node-3", Position: client.Position{After: client.Sequences{"node-3": sequence}}}
+		_, err := readNextBody(f.openSubscription(options))
+		expectLoss(t, err, expected)
+	}
+	expectEqual(t, "live after the accepted loss", f.openStream("sender=node-3&after="+expected).readProgress().Live, true)
+	subscription := f.openSubscription(client.SubscribeOptions{})
+	expectEqual(t, "record", requireValue(readNextBody(subscription))(t), "kept")
+	_, err := readNextBody(subscription)
+	expectLoss(t, err, fmt.Sprintf("elm:%[1]d,node-0:%[1]d,node-1:%[1]d,node-2:%[1]d", floor))
+	subscription.AcceptLoss()
+	expectEqual(t, "position of node-3 in a stream of all senders", subscription.GetPosition().After["node-3"], 1)
+}
+
 func TestExportSpansTheDeclaredGaps(t *testing.T) {
 	f, floor := startFixtureWithInnerGap(t)
 	response := f.sendRequest("GET /v1/export?prove_complete=true", "").requireStatus(200)

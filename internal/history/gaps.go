@@ -81,10 +81,7 @@ func (g *Gap) MayMatch(filter store.Filter) bool {
 // mayOverlap reports whether the interval of a bulletin in g may overlap period. Its voters held it before the closing expired.
 func (g *Gap) mayOverlap(period evidence.Interval) bool {
 	if g.PrecedesMembership { // Its bulletins are of an epoch that a recovery has undone, the last one at the latest.
-		recovery := g.part.File
-		for !recovery.Roster.IsRecovery() {
-			recovery = recovery.Predecessor
-		}
+		recovery := g.part.end.Load().recovery
 		return period.Earliest <= recovery.PreviousClosing.Certificate.Expiry.Add(recovery.Roster.Limits.MaxReadingWidth)
 	}
 	latest := g.part.end.Load().closing.Certificate.Expiry.Add(g.part.File.Roster.Limits.MaxReadingWidth)

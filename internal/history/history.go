@@ -86,7 +86,7 @@ func (h *History) AddEpochs(adopted *evidence.RosterFile) (err error) {
 		return err
 	}
 	closedParts, last := next.parts[:len(next.parts)-1], next.parts[len(next.parts)-1].File
-	gaps := last.ListGaps()
+	gaps := last.ListReaderGaps()
 	// A part is closed before its successor is visible, and finished only afterwards.
 	for _, closed := range closedParts {
 		closed.setEnd(last, gaps, next.senders)

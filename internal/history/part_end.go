@@ -15,6 +15,8 @@ const lostLinksName = "lost-links"
 // partEnd is what the later epochs state about a closed part. It is immutable.
 type partEnd struct {
 	closing *evidence.Closing
+	// recovery is nil, or the last one up to the successor of the part.
+	recovery *evidence.RosterFile
 	// heads has each member's last retained link. It is below the head of closing only if the links in between are lost.
 	heads []evidence.Position
 	// declaredHeads is heads without the effect of lostLinksName, and losses is the result of ListLosses.
@@ -28,7 +30,8 @@ type partEnd struct {
 // setEnd applies the later epochs of adopted to p. senders maps a name to its sender index.
 func (p *Part) setEnd(adopted *evidence.RosterFile, gaps []evidence.Gap, senders map[string]int) {
 	epoch := p.File.Roster.Epoch
-	end := &partEnd{closing: adopted.FindEpoch(epoch + 1).PreviousClosing, heads: adopted.ListRetainedHeads(epoch)}
+	successor := adopted.FindEpoch(epoch + 1)
+	end := &partEnd{closing: successor.PreviousClosing, recovery: successor.FindLastRecovery(), heads: adopted.ListRetainedHeads(epoch)}
 	end.declaredHeads, end.losses = slices.Clone(end.heads), adopted.ListLosses(epoch)
 	if _, err := os.Stat(filepath.Join(p.Directory, lostLinksName)); err == nil && adopted.GetSequenceFloor() == 0 {
 		p.addUndeclaredGaps(end)

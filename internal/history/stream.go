@@ -128,14 +128,14 @@ func (s *Stream) WaitForRecords(ctx context.Context) error {
 }
 
 // FindUndeliveredSequence returns the first sender whose sequence in the stream's position is above
-// lastSequence, its last one in the history.
+// lastSequence, its last one in the history, and in no gap.
 func (s *Stream) FindUndeliveredSequence() (sender int, sequence, lastSequence uint64, isFound bool) {
 	after := s.listAfter()
 	if len(after) == 0 {
 		return 0, 0, 0, false
 	}
 	for sender, lastSequence := range s.history.ListLastSequences() {
-		if after[sender] > lastSequence {
+		if after[sender] > lastSequence && findGap(s.history.ListGaps(), sender, after[sender]) == nil {
 			return sender, after[sender], lastSequence, true
 		}
 	}

@@ -28,7 +28,7 @@ func (s *Stream) ListPassedGaps() (losses, others []*Gap) {
 		case !s.hasPassedGap(gap) || !gap.MayMatch(s.filter):
 		case gap.IsLossFor(s.filter.Sender != nil, s.startSequences[gap.SenderIndex]):
 			losses = append(losses, gap)
-		default:
+		case !gap.IsOfFormerMember: // No record follows that gap, so no position needs to pass it.
 			others = append(others, gap)
 		}
 	}
