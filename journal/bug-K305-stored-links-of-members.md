@@ -17,8 +17,8 @@ The file `unproven-chains` keeps the result, since every later link is proven be
 | Judge only heads that a peer contradicts | The forgery is served until then, and for good without a peer. |
 | Prove the ends again at each start | If the peers that proved a link are gone, the only copy would be refused. |
 
-**Cost.** Reads of such a chain get 503 `storage_unavailable` until a peer proves it or the rest is fetched: once after the upgrade, and at a replacement of keys for which the node lacks links.
-They stay refused if no peer can prove the chain, as at a removed member that missed the epoch's end. No protocol changes, and earlier releases ignore the file.
+**Cost.** Reads of such a chain get 503 `storage_unavailable` until a peer proves it or the rest is fetched: once after the upgrade.
+They stay refused if no peer can prove the chain. No protocol changes, and earlier releases ignore the file.
 
 **Limits.** Until its verdict, the node still counts as a holder of its links in the searches of peers. Withholding them would block members that have equal, partial chains and no other proof.
 Fetched skipped links whose store cannot be opened at the first check are not checked later.

@@ -80,7 +80,11 @@ func (h *History) AddEpochs(adopted *evidence.RosterFile) (err error) {
 	previous := h.epochs.Load()
 	next := &epochs{parts: slices.Clone(previous.parts), names: slices.Clone(previous.names), senders: maps.Clone(previous.senders)}
 	for files := adopted.ListEpochs(); len(next.parts) < len(files) && err == nil; {
-		err = h.openPart(next, files[len(next.parts)])
+		file := files[len(next.parts)]
+		if len(next.parts) > 0 && !store.HasManifest(GetStoreOptions(h.options, h.owner, file)) {
+			next.parts[len(next.parts)-1].trustStoredChains()
+		}
+		err = h.openPart(next, file)
 	}
 	if len(next.parts) == len(previous.parts) {
 		return err

@@ -15,8 +15,8 @@ import (
 	"github.com/hillcrest-clearing/quorate/internal/textfile"
 )
 
-// Once retired keys can sign the links of an epoch, a node proves each link that it fetches. Those that it has stored before, or
-// under an earlier release, rest on certificates alone. No read returns them until the last one of their chain is proven.
+// Once retired keys can sign the links of an epoch, a node proves each link that it fetches. Those that an earlier release has
+// fetched after the closing rest on certificates alone. No read returns them until the last one of their chain is proven.
 
 // unprovenChainsName is that of a file in a closed epoch's directory: a JSON array of the member indexes whose stored links may be
 // unproven. Without a valid file, those of all members may be.
@@ -26,6 +26,13 @@ var errUnproven = nodeerror.NewCaused(store.ErrDamaged, "retired keys can have s
 
 // FindDigestsFunc returns the digest at each of heights that it can prove. Both maps are keyed by member.
 type FindDigestsFunc func(heights map[int]uint64) map[int]evidence.Digest
+
+// trustStoredChains precedes the creation of the next epoch's store. The node has then delivered all links of p while that
+// was its current epoch, and must serve them without a peer.
+func (p *Part) trustStoredChains() {
+	p.unprovenChains.Store(&chainErrors{})
+	p.storeUnprovenChains()
+}
 
 // RequireChainProofs refuses the reads of each stored chain of a closed part that ends below its retained head, until
 // ProveChains has proven it. The caller proves every link that it adds to the part afterwards.

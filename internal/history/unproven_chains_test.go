@@ -1,6 +1,8 @@
 package history
 
 import (
+	"os"
+	"path/filepath"
 	"slices"
 	"testing"
 
@@ -8,8 +10,9 @@ import (
 	"github.com/hillcrest-clearing/quorate/internal/store"
 )
 
-func TestShortChainIsRefusedUntilItsProofIsStored(t *testing.T) {
-	t.Parallel()
+// closeAboveShortChain returns a function that opens the first epoch as a closed one, whose store lacks the end of a chain.
+func closeAboveShortChain(t *testing.T) (f *forkFixture, restart func() *Part) {
+	t.Helper()
 	f, directory := newForkFixture(t), t.TempDir()
 	f.reopenOnDisk(t, directory, f.epoch.File)
 	if err := f.GetLastPart().Store.Commit([]store.Write{{Deliveries: slices.Concat(f.opening, f.halt[:1])}}); err != nil {
@@ -18,11 +21,29 @@ func TestShortChainIsRefusedUntilItsProofIsStored(t *testing.T) {
 	heads := f.epoch.GetStartHeads()
 	heads[0] = f.halt[len(f.halt)-1].GetHead()
 	adopted := f.epoch.Adopt(f.epoch.NewSuccessor(nil, nil), heads, now).File
-	restart := func() *Part {
+	return f, func() *Part {
 		f.reopenOnDisk(t, directory, adopted)
 		part := f.ListParts()[0]
 		part.RequireChainProofs()
 		return part
+	}
+}
+
+func TestChainThatWasDeliveredBeforeTheClosingNeedsNoProof(t *testing.T) {
+	t.Parallel()
+	f, restart := closeAboveShortChain(t)
+	for range 2 {
+		restart()
+		requireValue(f.GetRecord(0, 1))
+	}
+}
+
+func TestShortChainIsRefusedUntilItsProofIsStored(t *testing.T) {
+	t.Parallel()
+	f, restart := closeAboveShortChain(t)
+	// An earlier release knows the closing, and has no such file.
+	if err := os.Remove(filepath.Join(restart().Directory, unprovenChainsName)); err != nil {
+		t.Fatal(err)
 	}
 	answerWith := func(digest evidence.Digest) FindDigestsFunc {
 		return func(heights map[int]uint64) map[int]evidence.Digest {

@@ -3,6 +3,8 @@ package node
 import (
 	"errors"
 	"fmt"
+	"os"
+	"path/filepath"
 	"slices"
 	"sync/atomic"
 	"testing"
@@ -72,6 +74,9 @@ func TestStoredLinksOfRetiredKeysAreServedOnlyOnceProven(t *testing.T) {
 				c.links = forged
 			}
 			c.restoreDisk(reader, len(forged))
+			c.startNode(reader)
+			reader.stop()
+			c.requireNoError(os.Remove(filepath.Join(reader.settings.DataDirectory, "unproven-chains")))
 			c.startNode(reader)
 			if record, err := reader.history.GetRecord(0, 1); !errors.Is(err, store.ErrDamaged) {
 				t.Fatalf("without a peer, the read returns %+v and %v, expected a refusal", record, err)
