@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"maps"
 	"os"
 	"sync"
 	"sync/atomic"
@@ -69,6 +70,7 @@ func (f *FS) acquireLog(descriptor uintptr) (*undoLog, error) {
 	defer f.mutex.Unlock()
 	id := fileID{status.Dev, status.Ino}
 	if f.logs[id] == nil {
+		maps.DeleteFunc(f.logs, func(_ fileID, log *undoLog) bool { return log.closeIfUnlinked() })
 		handle, err := os.OpenFile(fmt.Sprintf("/proc/self/fd/%d", descriptor), os.O_RDWR, 0)
 		if err != nil {
 			return nil, err
@@ -77,6 +79,16 @@ func (f *FS) acquireLog(descriptor uintptr) (*undoLog, error) {
 	}
 	f.logs[id].openCount++
 	return f.logs[id], nil
+}
+
+// closeIfUnlinked closes handle if the file has neither a name nor another handle. The caller holds FS.mutex.
+func (l *undoLog) closeIfUnlinked() (isClosed bool) {
+	var status syscall.Stat_t
+	if l.openCount > 0 || syscall.Fstat(int(l.handle.Fd()), &status) != nil || status.Nlink > 0 {
+		return false
+	}
+	_ = l.handle.Close() // No read can reach the file's data.
+	return true
 }
 
 func (f *FS) releaseLog(log *undoLog) error {

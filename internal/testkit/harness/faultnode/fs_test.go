@@ -4,6 +4,7 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -58,6 +59,38 @@ func TestPowerLossRevertsAClosedAndRenamedFile(t *testing.T) {
 		t.Fatal(err)
 	}
 	checkSyncedContent(t, path+".new")
+}
+
+// A node that waits for the proof of an archive file replaces the index of each file, without a sync, at every attempt.
+func TestReplacedFilesWithUnsyncedWritesReleaseTheirDescriptors(t *testing.T) {
+	fileSystem := faultnode.NewFS()
+	retained, retainedPath := createFile(t, fileSystem)
+	indexPath := retainedPath + ".idx"
+	for range 100 {
+		index, err := fileSystem.Create(indexPath)
+		if err != nil {
+			t.Fatal(err)
+		}
+		_, err = index.Write([]byte("unsynced"))
+		if err = errors.Join(err, index.Close()); err != nil {
+			t.Fatal(err)
+		}
+		retained = reopenFile(t, fileSystem, retained, retainedPath)
+	}
+	descriptorPaths, _ := filepath.Glob("/proc/self/fd/*") // The pattern is valid.
+	descriptorCount := 0
+	for _, path := range descriptorPaths {
+		if target, err := os.Readlink(path); err == nil && strings.Contains(target, filepath.Base(indexPath)) {
+			descriptorCount++
+		}
+	}
+	if descriptorCount != 1 {
+		t.Errorf("%d descriptors refer to %s or a replaced version of it, expected 1", descriptorCount, indexPath)
+	}
+	if err := fileSystem.CutPower(); err != nil {
+		t.Fatal(err)
+	}
+	checkSyncedContent(t, retainedPath)
 }
 
 func TestSyncCoversTheWritesOfAClosedHandle(t *testing.T) {
