@@ -90,12 +90,18 @@ func newRunner(plan *scenario.Scenario, options Options, clock timeline.Clock) (
 		return nil, err
 	}
 	_, maxRoundAge := config.ComputeDefaultTiming(plan.Nodes)
+	var localRetention time.Duration
+	if text, isSet := plan.Settings["local_retention"].(string); isSet {
+		if localRetention, err = time.ParseDuration(text); err != nil {
+			return nil, fmt.Errorf("parse the setting local_retention: %w", err)
+		}
+	}
 	r := &runner{
 		Options: options, plan: plan, clock: clock, rosterFile: rosterFile,
 		setup: history.Setup{
 			MemberCount: plan.Nodes, MaxStampWidth: rosterFile.Roster.Limits.MaxStampWidth, MaxRoundAge: maxRoundAge,
 			TrueTime:          timeline.TrueTime{Origin: evidence.Time(plan.StartTime.UnixNano()), HasLeapSecond: plan.LeapSecond},
-			HasExtendedProbes: plan.ExtendedProbes,
+			HasExtendedProbes: plan.ExtendedProbes, LocalRetention: localRetention,
 		},
 		members: make([]*member, plan.Nodes), isImpaired: make([]bool, plan.Nodes),
 		state:   scenario.NewState(make([]int, plan.Nodes)),

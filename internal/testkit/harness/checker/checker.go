@@ -136,8 +136,8 @@ func Check(run *history.History, outages history.Spans) Violations {
 func (c *checker) checkGeneration(outages history.Spans) {
 	c.checkTotality(c.checkStreams())
 	c.checkResponses()
-	c.checkDurability()
 	c.checkBulletins()
+	c.checkDurability()
 	c.checkReleases(outages)
 	c.checkListings()
 	c.checkAbsences()

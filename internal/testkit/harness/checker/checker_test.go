@@ -101,6 +101,12 @@ func TestDelivery(t *testing.T) {
 
 func TestDurability(t *testing.T) {
 	refuseCursor := func(r *run) { r.CursorRefusals = []history.Exchange{newExchange(1, http.StatusGone, 600, 601)} }
+	failArchive := func(localRetention time.Duration, statusCode int) func(*run) {
+		return func(r *run) {
+			r.Setup.LocalRetention, r.Reads[0].StatusCode = localRetention, statusCode
+			addCondition(r, 1, history.ArchiveUnavailable, 550, 700)
+		}
+	}
 	runCases(t, []testCase{
 		{"confirmed record not found", checker.Durability, func(r *run) { r.Reads[0].StatusCode = http.StatusNotFound }},
 		{"confirmed record must be fetched again", checker.Durability, func(r *run) {
@@ -114,6 +120,10 @@ func TestDurability(t *testing.T) {
 			r.Reads[0].StatusCode = http.StatusServiceUnavailable
 			addCondition(r, 1, history.StartedReadOnly, 550, 700)
 		}},
+		{"archived record refused during an archive fault", "", failArchive(400*time.Millisecond, http.StatusServiceUnavailable)},
+		{"archived record not found during an archive fault", checker.Durability, failArchive(400*time.Millisecond, http.StatusNotFound)},
+		{"local record refused during an archive fault", checker.Durability, failArchive(time.Second, http.StatusServiceUnavailable)},
+		{"record refused during an archive fault without retention", checker.Durability, failArchive(0, http.StatusServiceUnavailable)},
 		{"confirmed record not found after a wipe", checker.Durability, func(r *run) {
 			r.Reads[0].StatusCode = http.StatusNotFound
 			addCondition(r, 1, history.DiskReplaced, 550, 700)

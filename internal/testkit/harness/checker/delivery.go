@@ -155,9 +155,16 @@ func (c *checker) isReadExcused(read history.Read) bool {
 	isSkipped := slices.ContainsFunc(c.conditions[read.Member][history.Backfilling], func(backfill timeline.Span) bool {
 		return backfill.Overlaps(read.Span) && record != nil && record.firstSeen < backfill.Start
 	})
-	isLost := isSkipped ||
-		c.conditions.HasAny(read.Member, read.Span, history.DiskReplaced, history.StartedReadOnly, history.ArchiveUnavailable)
+	needsArchive := c.conditions.HasAny(read.Member, read.Span, history.ArchiveUnavailable) &&
+		c.exceedsLocalRetention(record, read.Span.End)
+	isLost := isSkipped || needsArchive || c.conditions.HasAny(read.Member, read.Span, history.DiskReplaced, history.StartedReadOnly)
 	return isLost && read.StatusCode == http.StatusServiceUnavailable
+}
+
+// exceedsLocalRetention reports whether a node may have removed record, which can be nil, from its data_dir by instant.
+func (c *checker) exceedsLocalRetention(record *deliveredRecord, instant time.Duration) bool {
+	return c.Setup.LocalRetention > 0 && (record == nil || record.decoded == nil ||
+		record.decoded.Interval.Earliest.Add(c.Setup.LocalRetention) <= c.computeTrueTime(instant).Latest)
 }
 
 // checkIsolation requires that a member without a quorum confirms no new bulletin, serves

@@ -21,6 +21,8 @@ type Setup struct {
 	LoadStart                  time.Duration
 	MaxStampWidth, MaxRoundAge time.Duration
 	HasExtendedProbes          bool
+	// LocalRetention is the nodes' local_retention, or 0 if data_dir keeps every record.
+	LocalRetention time.Duration
 }
 
 // GetFaultBound returns f.
