@@ -36,7 +36,30 @@ They had 687 restores of the group, and 6.2 million restored copies of records. 
 | --- | --- | --- |
 | 218 | `durability` | F530, which is open. |
 | 447, 461, and a second run of 423 | `resumption` | F531, which is fixed. |
-| 386 | `resumption` | A node missed the recovery by a power loss, and the liar did not answer its rejoin. That is K312, so the liars about losses now spare an epoch that a recovery has started. |
+| 386 | `resumption` | A node missed the recovery by a power loss, and the liar did not answer its rejoin. That is K312, so the liars about losses answer truthfully once they have rejoined after a recovery. |
 | 423, 424, 427, 436, 438 | `resumption` | With syncs of 76 to 166 ms, a start from a checkpoint took over 60 s to fetch its history. None repeated that on a faster disk. |
 | 422 | `resumption` | With such syncs, a recovery waited 50 s for links that one member could not prove. It ended by itself, and a second run passed. |
-| 1014 | `resumption` | A restored node waited for its operator, as documented, at an archive file of retired keys that only it had. The harness has no such operator. After 220 s of that wait, the node had used up 20,000 file descriptors (F532). That is not traced, and may be the harness's file system. |
+| 1014 | `resumption` | A restored node waited for its operator, as documented, at an archive file of retired keys that only it had. The harness has no such operator. After 220 s of that wait, the node had used up 20,000 file descriptors in the harness's file system ([F532](bug-F532-descriptors-of-replaced-files.md), which is fixed). |
+
+## Review
+
+A model-run review, which had written none of them, compared the changes to the checker, the scenarios and their expectations with the documented promises.
+
+| Change | Verdict |
+| --- | --- |
+| A 503 is excused during a fault of the archive. | **Too wide, narrowed.** Only reads that need a file may fail. The excuse also covered local records, and runs without `archive_dir`, where the fault has no effect. It now needs a record older than `local_retention`. `TestDurability` has the cases. |
+| The liars about losses spare an epoch that a recovery has started. | **Too wide, narrowed.** Seed 386 did exceed the fault bound, but no liar attacked a second restore any more. They now only answer rejoins truthfully, once their own node has rejoined in such an epoch. |
+| That commit removed the honest restart from `byzantine-oversized-losses.toml`. | **Undone.** The scenario also restores the group a second time. In the run that was inspected, both liars acted in both restores. |
+| Six scenarios of liars declare an outage for the whole run. | **Too wide in five, removed there.** The harness derives the outages from the faults. `replay-losses` keeps it: after `f+1` faults its liars can close the epoch when they like, and three time requests got 503 at that change. |
+| `TestLiarsInRecoveriesActAndKeepThePromises` has such an outage, and no `max_stall`. | **Accepted**, as in `TestByzantineScenariosPass`: CI asserts no speed. It still requires recovery and publishing while the liars act. It omits `availability` and the lower bound of `release`, and would pass a closing of 21 s. `TestEpochClosesWhileAFaultySenderKeepsEachDiskBusy` tests that attack. |
+| `restore-group-from-archives.toml` and the defect's scenario have such an outage. | **Accepted**, as in the other restores of the group. |
+| A mismatch across restores is `recovery`, not `agreement`. | **Stricter.** Each streamed copy is still compared, and now each response and backup too. |
+| Answers from a lost record on an outdated disk are no longer removed from the history. | **Stricter.** |
+| Restored records are required, unless an earlier restore has declared them lost. | **As strict as promised**, since gaps are final. A record that the harness cannot read or verify is not required. |
+| The draws give liars no other bounded fault, and leave no member out beside them. | **Accepted.** Other episodes still draw both. Every seed now has other events, so an old seed needs its old commit. |
+| Sparse copies, and a renamed function in two seeded defects. | **No rule changes.** |
+
+**Still not checked:** a member with an archive fault counts as impaired and gets no load, so no run requires that it goes on delivering.
+
+After these changes, 27 runs of 4 nodes passed that drew mostly restores, liars, power losses and archive faults. The last 12 had the final rule for the liars.
+`byzantine-busy-locks.toml` and `byzantine-large-locks.toml` met their `max_stall` in one run each, the latter with 0.9 s.

@@ -66,9 +66,6 @@ func replayLossStatements(m *member) {
 // From delay after the last honest one on, it sends each honest member the result of encode, every two seconds.
 func sendLossStatements(m *member, delay time.Duration, encode func([]epoch.Statement) []byte) {
 	const interval, repetitionInterval = 50 * time.Millisecond, 2 * time.Second
-	if m.roster.IsRecovery() {
-		return // A member that has missed the recovery still counts as restored, and exceeds the fault bound beside f liars.
-	}
 	var (
 		mutex   sync.Mutex
 		dueAt   time.Time
@@ -97,6 +94,9 @@ func sendLossStatements(m *member, delay time.Duration, encode func([]epoch.Stat
 		return !isStatement
 	}))
 	filterSent(m, func(peer int, answer *wire.Answer) bool {
+		if m.roster.IsRecovery() && answer.State != wire.VoterRestored {
+			return true // A member that has missed the recovery still counts as restored, so f false answers would exceed the fault bound.
+		}
 		sorted, _ := listStatements()
 		hasStatements := len(sorted) > m.roster.GetFaultBound()
 		if falsified := *answer; !hasStatements && peer == m.victims[0] {
