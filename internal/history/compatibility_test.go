@@ -24,7 +24,7 @@ func TestDirectoryOfAnotherLaterMemberIsRefusedWithoutAWrite(t *testing.T) {
 		}
 		return nil
 	}))
-	options := store.Options{Directory: "data", FS: disktest.Adapt(fs)}
+	options := store.Options{Directory: t.TempDir(), FS: disktest.Adapt(fs)}
 	if err := requireValue(Open(options, "elm", second.File)).Close(); err != nil {
 		t.Fatal(err)
 	}

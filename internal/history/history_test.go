@@ -57,7 +57,7 @@ func newFixture(t *testing.T) *fixture {
 		f.epochs, f.links = append(f.epochs, epoch), append(f.links, links)
 		epoch = epoch.Adopt(epoch.NewSuccessor(change[0], change[1]), heads, now)
 	}
-	f.History = requireValue(Open(store.Options{Directory: "data", FS: disktest.Adapt(vfs.NewMem())}, "node-0", f.epochs[2].File))
+	f.History = requireValue(Open(store.Options{Directory: t.TempDir(), FS: disktest.Adapt(vfs.NewMem())}, "node-0", f.epochs[2].File))
 	t.Cleanup(func() { f.Close() })
 	if err := f.GetLastPart().Store.Commit([]store.Write{{Deliveries: f.links[2]}}); err != nil {
 		t.Fatal(err)

@@ -13,7 +13,7 @@ import (
 // openWithSkippedLinks returns a history with all links of epoch 1, none of epoch 2, and each member's last one of epoch 3.
 func (f *fixture) openWithSkippedLinks(t *testing.T, omitsOlderLinks bool) *History {
 	t.Helper()
-	options := store.Options{Directory: "data", FS: disktest.Adapt(vfs.NewMem()), OmitsOlderLinks: omitsOlderLinks}
+	options := store.Options{Directory: t.TempDir(), FS: disktest.Adapt(vfs.NewMem()), OmitsOlderLinks: omitsOlderLinks}
 	opened := requireValue(Open(options, "node-0", f.epochs[2].File))
 	t.Cleanup(func() { opened.Close() })
 	requireValue(opened.ListParts()[0].DeliverLinks(f.links[0]))
