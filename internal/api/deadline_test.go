@@ -63,6 +63,8 @@ func TestOutcomeIsDroppedOnlyIfCurrentAndSettled(t *testing.T) {
 	expectState("queued", client.StatePending)
 	skipped := requireValue(f.history.GetRecord(0, 1))(t)
 	f.updateState(func() { f.skippedRecord = &skipped })
+	f.sendRequest("GET /v1/outcome?id=queued", "").expectProblem(client.CodeNoQuorum, "retry later")
+	f.updateState(func() { f.status.HasQuorum = true })
 	expectState("queued", client.StateDelivered)
 }
 

@@ -41,6 +41,8 @@ func (s *Server) handleGetOutcome(response http.ResponseWriter, request *http.Re
 		switch record, err := backend.FindSkippedRecord(ctx, outcome.ID); {
 		case err != nil:
 			return err
+		case record != nil && query.completeness == nil:
+			return errMustConfirm
 		case record != nil:
 			outcome.State, outcome.Record = client.StateDelivered, record
 			return writeOutcome(response, query.token, &outcome)
