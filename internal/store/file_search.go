@@ -34,6 +34,8 @@ type fileSearch struct {
 	chains map[*searchedFile]map[int][]evidence.Delivery
 	// restoredSpans has the results of ensureFile.
 	restoredSpans []periodfile.Span
+	// unfound encloses the ordinals of the links that the store has had, and that no file has supplied.
+	unfound periodfile.Span
 	// unknownCause is the first failure of a read whose outcome is ReadUnknown.
 	unknownCause error
 }
@@ -87,6 +89,9 @@ func (s *Store) searchFiles(ctx context.Context, holes holeSet) error {
 	if f.restoredCount > 0 {
 		f.writer.archive.reindexRestoredLinks()
 	}
+	if err == nil && f.unfound.End > 0 && (s.parent == nil || s.parent.suffix != ownStoreSuffix) { // A missing file may have them.
+		err = f.files.CheckContinuity(f.unfound)
+	}
 	if err = cmp.Or(ctx.Err(), err, f.unknownCause); err != nil {
 		return fmt.Errorf("search the archive files for damaged links: %w", err)
 	}
@@ -104,11 +109,25 @@ func (f *fileSearch) repairHole(ctx context.Context, hole Hole) error {
 			return link.Ready.Height < hole.FirstHeight || link.Ready.Height > height
 		}); len(chain) > 0 {
 			height, err = chain[0].Ready.Height, f.storeLinks(ctx, chain)
+		} else if err == nil {
+			err = f.recordUnfoundLink(hole.Sender, height)
 		}
 		if err != nil {
 			return err
 		}
 	}
+	return nil
+}
+
+// recordUnfoundLink omits a link without a row: the store may have crossed it as a hole, and then has written no file for it.
+func (f *fileSearch) recordUnfoundLink(sender int, height uint64) error {
+	stored, err := f.findRow(sender, height)
+	if err != nil || stored.isLost() {
+		return err
+	} else if f.unfound.End == 0 {
+		f.unfound.First = stored.ordinal
+	}
+	f.unfound = periodfile.Span{First: min(f.unfound.First, stored.ordinal), End: max(f.unfound.End, stored.ordinal+1)}
 	return nil
 }
 

@@ -53,6 +53,25 @@ func TestDamagedLocalLinksAreRepairedFromTheirPeriodFiles(t *testing.T) {
 	}
 }
 
+func TestSearchWaitsForAMissingFile(t *testing.T) {
+	t.Parallel()
+	load, fs, retention := newWorkload(1), vfs.NewMem(), testRetention
+	retention.LocalDuration = 0
+	store := openRetainingStore(t, fs, retention)
+	load.commitAndArchive(t, store, 10)
+	load.archiveEverything(t, store)
+	requireNoError(t, errors.Join(store.writer.Load().writeCheckpoint(nil), store.Close()))
+	truncateFiles(t, fs, listTestFiles(t, fs, archivePrefix)...)
+	path := listPeriodFiles(fs)[1]
+	requireNoError(t, fs.Rename(path, "/moved"))
+	store = openRetainingStore(t, fs, retention)
+	listAllDamage(t, store, load.model.deliveries)
+	_, err := store.RepairFromFiles(t.Context())
+	requireMissingFile(t, err, path)
+	requireNoError(t, fs.Rename("/moved", path))
+	requireRepairFromFiles(t, store, load)
+}
+
 func TestDamagedPeriodFileIsRepairedFromFilesInAnotherOrder(t *testing.T) {
 	t.Parallel()
 	f := newAdoptionFixture(t, 1)
