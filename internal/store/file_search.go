@@ -90,7 +90,14 @@ func (s *Store) searchFiles(ctx context.Context, holes holeSet) error {
 		f.writer.archive.reindexRestoredLinks()
 	}
 	if err == nil && f.unfound.End > 0 && (s.parent == nil || s.parent.suffix != ownStoreSuffix) { // A missing file may have them.
-		err = f.files.CheckContinuity(f.unfound)
+		if err = f.files.CheckContinuity(f.unfound); err == nil {
+			var currentFiles []periodfile.File
+			if currentFiles, err = lister.listAllFiles(); err == nil && slices.ContainsFunc(currentFiles, func(file periodfile.File) bool {
+				return file.First < f.unfound.End && f.unfound.First < file.End && !slices.Contains(files, file)
+			}) {
+				err = errors.New("an archive file has appeared during the search")
+			}
+		}
 	}
 	if err = cmp.Or(ctx.Err(), err, f.unknownCause); err != nil {
 		return fmt.Errorf("search the archive files for damaged links: %w", err)
