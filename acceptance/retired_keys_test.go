@@ -1,21 +1,20 @@
 package acceptance
 
 import (
-	"fmt"
 	"net/http"
 	"strings"
+	"sync/atomic"
 	"testing"
 
 	"github.com/hillcrest-clearing/quorate/client"
-	"github.com/hillcrest-clearing/quorate/internal/testkit/knownbug"
 )
 
-// startForkedCluster returns a group that has started anew without a mark, and an upstream that answers each fetch of epoch 1
-// with the first sender's links from before that: an opening entry and one bulletin. beforeFork, unless it is nil, runs after that one.
-func startForkedCluster(t *testing.T, beforeFork func(*cluster, record)) (*cluster, *faultyUpstream) {
+// discardFirstRun returns a stopped group without data, its only bulletin from before that, and a frame with the links of that
+// sender: an opening entry and the bulletin. beforeFork, unless it is nil, runs after the publish.
+func discardFirstRun(t *testing.T, beforeFork func(*cluster, record)) (_ *cluster, published record, frame []byte) {
 	t.Helper()
 	c := startCluster(t, 4)
-	if published := c.nodes[0].publishBulletin(t, object{"body": "forged"}, http.StatusCreated); beforeFork != nil {
+	if published = c.nodes[0].publishBulletin(t, object{"body": "forged"}, http.StatusCreated); beforeFork != nil {
 		beforeFork(c, published)
 	}
 	forged := c.nodes[0].sendRequest("/v1/evidence/links?epoch=1&heights=0,,,", "")
@@ -24,12 +23,19 @@ func startForkedCluster(t *testing.T, beforeFork func(*cluster, record)) (*clust
 	for _, n := range c.nodes {
 		replaceData(t, n, "")
 	}
+	return c, published, forged.body
+}
+
+// startForkedCluster starts the group of discardFirstRun anew, without a mark. The upstream answers each fetch of epoch 1 with its frame.
+func startForkedCluster(t *testing.T, beforeFork func(*cluster, record)) (*cluster, *faultyUpstream) {
+	t.Helper()
+	c, _, frame := discardFirstRun(t, beforeFork)
 	startNodes(t, c.nodes...)
 	waitUntilReady(t, c.nodes...)
 	forging := startFaultyUpstream(t, c.nodes[1], func(_ *faultyUpstream, response http.ResponseWriter, request *http.Request) bool {
 		isForged := strings.HasSuffix(request.URL.Path, "/links") && request.URL.Query().Get("epoch") == "1"
 		if isForged {
-			_, _ = response.Write(forged.body)
+			_, _ = response.Write(frame)
 		}
 		return isForged
 	})
@@ -68,18 +74,49 @@ func TestFollowerStoresNoBranchThatItsAttestationContradicts(t *testing.T) {
 	startFollower(t, c, "follower", forging.node, c.nodes[0]).waitForRecords(t, genuine)
 }
 
-// The discarded branch ends below the attested head, so no digest contradicts it until the next fetch.
+// The discarded branch ends below the attested head, so only a trace from that head contradicts it.
 func TestVerifiedFeedRefusesAShortBranchOfAnUnmarkedRollback(t *testing.T) {
 	t.Parallel()
 	c, forging := startForkedCluster(t, nil)
+	var records []record
 	for range 2 {
-		c.nodes[0].publishBulletin(t, object{"body": "genuine"}, http.StatusCreated)
+		records = append(records, c.nodes[0].publishBulletin(t, object{"body": "genuine"}, http.StatusCreated))
 	}
-	actual, err := openGoFeed(t, client.SubscribeOptions{Roster: parseRoster(t, c.rosterPath)}, forging.node, c.nodes[0]).readRecord()
-	requireNoError(t, err)
-	var violation error
-	if string(actual.Body) != "genuine" {
-		violation = fmt.Errorf("the first body is %q, expected genuine", actual.Body)
+	openGoFeed(t, client.SubscribeOptions{Roster: parseRoster(t, c.rosterPath)}, forging.node, c.nodes[0]).checkRecords(t, records...)
+	startFollower(t, c, "follower", forging.node, c.nodes[0]).waitForRecords(t, records...)
+}
+
+// The first sender stays down after the rollback, so its discarded links extend its attested head.
+func TestStreamOfADiscardedBranchIsRefused(t *testing.T) {
+	t.Parallel()
+	c, discarded, frame := discardFirstRun(t, nil)
+	startNodes(t, c.nodes[1:]...)
+	waitUntilReady(t, c.nodes[1:]...)
+	var streamCount atomic.Int32
+	forging := startFaultyUpstream(t, c.nodes[1], func(_ *faultyUpstream, response http.ResponseWriter, request *http.Request) bool {
+		isStream := request.URL.Query().Get("stream") == "true"
+		if isStream {
+			_, _ = response.Write(frame)
+			_ = http.NewResponseController(response).Flush()
+			streamCount.Add(1)
+			<-request.Context().Done()
+		}
+		return isStream
+	})
+	forging.startFault()
+
+	follower := startFollower(t, c, "follower", forging.node)
+	isServed := func() bool { return follower.sendRequest(discarded.getPath(), "").status == http.StatusOK }
+	waitUntil(t, "the follower has judged a stream", func() bool { return streamCount.Load() >= 2 || isServed() })
+	genuine := c.nodes[1].publishBulletin(t, object{"body": "genuine"}, http.StatusCreated)
+	if isServed() {
+		t.Fatal("the follower serves the discarded record")
 	}
-	knownbug.ExpectFailure(t, "F3", violation)
+	follower.waitForRecords(t, genuine)
+	killNodes(follower)
+
+	feed := openGoFeed(t, client.SubscribeOptions{Roster: parseRoster(t, c.rosterPath)}, forging.node)
+	feed.checkRecords(t, genuine)
+	feed.waitForLive(t, true)
+	feed.waitForLive(t, false)
 }

@@ -267,10 +267,10 @@ func (f *verifiedFeed) streamLinks(ctx context.Context) error {
 	defer tasks.Wait()
 	stream, end := context.WithCancelCause(ctx)
 	defer end(nil)
-	roster, heights := f.file.Roster, f.chains.listStreamHeights()
+	roster, heights, attestedAt := f.file.Roster, f.chains.listStreamHeights(), f.attested.earliest
 	frames, attestations := make(chan []evidence.Delivery, queuedFrameCount), make(chan attestedHeads, attestationsPerLag)
 	tasks.Go(func() {
-		end(cmp.Or(f.getConnection().ReadLinks(stream, roster, heights, true, func(links []evidence.Delivery) bool {
+		end(cmp.Or(f.getConnection().StreamLinks(stream, roster, heights, attestedAt, func(links []evidence.Delivery) bool {
 			return sendValue(stream, frames, links)
 		}), errors.New("the node has ended the stream of the epoch")))
 	})

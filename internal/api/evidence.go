@@ -91,6 +91,7 @@ func (s *Server) handleGetEntries(response http.ResponseWriter, request *http.Re
 	if query.err != nil {
 		return query.err
 	}
+	timeslice.GetTask(request.Context()).SetBacklog(1) // A catch-up waits for the live streams.
 	reader := part.Store.NewLinkReader()
 	body := chainproof.AppendEntries(nil, firstHeights, lastHeights, func(sender int, height uint64) *evidence.Link {
 		if link, err := reader.ReadUncheckedLink(request.Context(), sender, height); err == nil {

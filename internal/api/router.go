@@ -37,6 +37,7 @@ func (s *Server) listEndpoints() []endpoint {
 	write := func(handle handlerFunc) handlerFunc { return s.requireMember(client.CodeReadOnly, handle) }
 	timed := func(handle handlerFunc) handlerFunc { return s.requireMember(client.CodeNotFound, handle) }
 	followers, links := newPool(evidenceLimits), s.refuseConflicts(s.scheduleRead(timeslice.Stream, s.handleGetLinks))
+	entries := s.refuseConflicts(s.scheduleRead(timeslice.Stream, s.handleGetEntries))
 	streams := newPool(streamLimits)
 	if s.follower != nil {
 		streams = newPool(followerStreamLimits)
@@ -52,7 +53,7 @@ func (s *Server) listEndpoints() []endpoint {
 		{get, "/v1/export", roleRead, exportParameterNames, exports, read(s.handleExport)},
 		{get, "/v1/evidence/links", roleRead, []string{"epoch", "heights", "stream"}, followers, links},
 		{get, "/v1/evidence/heights", roleRead, []string{"epoch", "sequences"}, lookups, read(s.handleGetHeights)},
-		{get, "/v1/evidence/entries", roleRead, []string{"epoch", "first", "last"}, followers, read(s.handleGetEntries)},
+		{get, "/v1/evidence/entries", roleRead, []string{"epoch", "first", "last"}, followers, entries},
 		{get, "/v1/evidence/attestation", roleRead, []string{"epoch", "nonce"}, followers, s.handleGetAttestation},
 		{get, "/v1/evidence/checkpoint", roleRead, []string{"unix_nanoseconds", "forward"}, lookups, s.handleGetCheckpoint},
 		{get, "/v1/time", roleReadTopics, []string{"fresh"}, nil, s.requireMember(client.CodeTimeUnavailable, s.handleGetTime)},

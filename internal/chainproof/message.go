@@ -18,6 +18,10 @@ const (
 // maxTraceLength bounds the entries of a reply, apart from the last one of each span.
 const maxTraceLength = 256
 
+// A follower traces its whole catch-up, so AppendEntries continues up to maxLongTraceLength entries,
+// while it has read less than maxLongTraceSize bytes of payloads.
+const maxLongTraceLength, maxLongTraceSize = 4096, 2 << 20
+
 // ReadFunc returns the stored link of sender at height, or nil if it is absent or unreadable.
 type ReadFunc func(sender int, height uint64) *evidence.Link
 
@@ -60,9 +64,9 @@ func ParseQuery(roster *evidence.Roster, data []byte) (*Query, error) {
 func (q *Query) AppendReply(buffer []byte, unforkedSince evidence.Time, readLink ReadFunc) []byte {
 	buffer = codec.AppendUint64(codec.AppendUint64(append(buffer, KindReply), q.nonce), uint64(unforkedSince))
 	if isCovered(q.confirmedSince, unforkedSince) {
-		return appendSpans(buffer, nil, readLink)
+		return appendSpans(buffer, nil, 0, readLink)
 	}
-	return appendSpans(buffer, q.spans, readLink)
+	return appendSpans(buffer, q.spans, maxTraceLength, readLink)
 }
 
 // AppendEntries appends a list of the first ready entries of each sender from its item of lastHeights down to that of firstHeights.
@@ -74,19 +78,23 @@ func AppendEntries(buffer []byte, firstHeights, lastHeights []uint64, readLink R
 			spans = append(spans, span{sender: sender, first: first, last: lastHeights[sender]})
 		}
 	}
-	return appendSpans(buffer, spans, readLink)
+	return appendSpans(buffer, spans, maxLongTraceLength, readLink)
 }
 
 // ReadEntries reads the encoding of AppendEntries. It verifies no signature, since only the digests count.
 func ReadEntries(roster *evidence.Roster, reader *codec.Reader) []*evidence.Ready {
-	return codec.ReadList(reader, "ready entry", 2*roster.GetMemberCount()+maxTraceLength, func() *evidence.Ready {
+	return readSpans(roster, reader, maxLongTraceLength)
+}
+
+func readSpans(roster *evidence.Roster, reader *codec.Reader, maxLength int) []*evidence.Ready {
+	return codec.ReadList(reader, "ready entry", 2*roster.GetMemberCount()+maxLength, func() *evidence.Ready {
 		return evidence.ReadEntryOf[*evidence.Ready](roster, reader)
 	})
 }
 
 // appendSpans appends a list of ready entries. A span ends at its first unreadable link.
 // The reads descend by stamp across the senders, since adjacent links share a segment of an archive file.
-func appendSpans(buffer []byte, spans []span, readLink ReadFunc) []byte {
+func appendSpans(buffer []byte, spans []span, maxLength int, readLink ReadFunc) []byte {
 	type cursor struct {
 		span
 		stamp evidence.Time
@@ -96,11 +104,17 @@ func appendSpans(buffer []byte, spans []span, readLink ReadFunc) []byte {
 		cursors = append(cursors, &cursor{span: each, stamp: math.MaxInt64})
 	}
 	var entries []evidence.Entry
-	for len(cursors) > 0 && len(entries) < len(spans)+maxTraceLength {
+	for readSize := 0; len(cursors) > 0 && len(entries) < len(spans)+maxLength; {
+		if len(entries) >= len(spans)+maxTraceLength && readSize >= maxLongTraceSize {
+			break
+		}
 		next := slices.MaxFunc(cursors, func(a, b *cursor) int { return cmp.Compare(a.stamp, b.stamp) })
 		link := readLink(next.sender, next.last)
 		if link != nil {
 			entries, next.last, next.stamp = append(entries, link.Ready), next.last-1, link.Stamp.Latest
+			if batch := link.GetBatch(); batch != nil {
+				readSize += len(batch.Payload)
+			}
 		}
 		if link == nil || next.last < next.first {
 			cursors = slices.DeleteFunc(cursors, func(other *cursor) bool { return other == next })
@@ -120,6 +134,6 @@ type reply struct {
 func parseReply(roster *evidence.Roster, peer int, data []byte) (reply, error) {
 	reader := codec.NewReader(data[1:])
 	parsed := reply{peer: peer, nonce: reader.ReadUint64(), unforkedSince: evidence.Time(reader.ReadUint64())}
-	parsed.entries = ReadEntries(roster, reader)
+	parsed.entries = readSpans(roster, reader, maxTraceLength)
 	return parsed, reader.Finish()
 }

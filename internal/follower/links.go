@@ -99,7 +99,7 @@ func (f *Follower) copyOpenEpoch(current *session, part *history.Part) error {
 		switch state := f.freshness.getState(); {
 		case f.freshness.isFresh(state.covered) && state.covered.part == part:
 			f.held = linkorder.NewQueue(part.File.Roster.GetMemberCount())
-			return f.streamLinks(current, part)
+			return f.streamLinks(current, state.covered)
 		case f.freshness.isFresh(state.latest) && state.latest.part == part:
 			if err := f.fetchAttestedLinks(current, state.latest); err != nil {
 				return err
@@ -134,13 +134,6 @@ func (f *Follower) fetchAttestedLinks(current *session, target *attested) error 
 		if err != nil {
 			return err
 		}
-		for _, link := range links {
-			if head := target.GetHead(link.Ready.Sender); link.Ready.Height == head.Height && link.Ready.Digest != head.Digest {
-				f.held = linkorder.NewQueue(len(tips))
-				return fmt.Errorf("the upstream's link of %s at height %d is not the one that a quorum attests",
-					part.File.Roster.Members[link.Ready.Sender].Name, head.Height)
-			}
-		}
 		f.held.RecordRandomReply(links)
 		for _, link := range links {
 			if sender := link.Ready.Sender; !f.held.IsFull(sender) && link.Extends(tips[sender]) {
@@ -159,8 +152,9 @@ func (f *Follower) fetchAttestedLinks(current *session, target *attested) error 
 }
 
 // streamLinks stores links as they arrive, while the follower is live. The links that arrive during a commit share the next one.
-func (f *Follower) streamLinks(current *session, part *history.Part) error {
+func (f *Follower) streamLinks(current *session, covered *attested) error {
 	const maxQueuedFrameCount = 16
+	part := covered.part
 	ctx, cancel := context.WithCancelCause(current.ctx)
 	frames := make(chan []evidence.Delivery, maxQueuedFrameCount)
 	tips, heights := slices.Clone(part.Store.GetHeads()), []uint64(nil)
@@ -170,7 +164,7 @@ func (f *Follower) streamLinks(current *session, part *history.Part) error {
 	var readError error
 	go func() {
 		defer close(frames)
-		readError = current.ReadLinks(ctx, part.File.Roster, heights, true, func(links []evidence.Delivery) bool {
+		readError = current.StreamLinks(ctx, part.File.Roster, heights, covered.Earliest, func(links []evidence.Delivery) bool {
 			select {
 			case frames <- links:
 				return true

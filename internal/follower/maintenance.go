@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/hillcrest-clearing/quorate/evidence"
+	"github.com/hillcrest-clearing/quorate/internal/chainproof"
 	"github.com/hillcrest-clearing/quorate/internal/checkpoint"
 	"github.com/hillcrest-clearing/quorate/internal/history"
 	"github.com/hillcrest-clearing/quorate/internal/linkorder"
@@ -54,7 +55,7 @@ func (f *Follower) maintainStore(ctx context.Context, part *history.Part) error 
 		timeout, cancel := context.WithTimeout(current.ctx, backgroundFetchTimeout)
 		defer cancel()
 		links, err := current.FetchLinks(timeout, part.File.Roster, heights)
-		if err != nil {
+		if err != nil && !errors.Is(err, chainproof.ErrTraceUnfinished) {
 			current.end(err) // Another upstream may have them.
 		}
 		return links, err

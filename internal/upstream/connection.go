@@ -84,7 +84,7 @@ func (c *Connection) FetchRoster(ctx context.Context) (*evidence.RosterFile, err
 	return file.GetAdopted(), nil
 }
 
-// FetchAttestation returns a verified attestation of roster's epoch for nonce.
+// FetchAttestation returns a verified attestation of roster's epoch for nonce, which is new. FetchLinks proves links by the last one.
 func (c *Connection) FetchAttestation(
 	ctx context.Context, roster *evidence.Roster, nonce attestation.Nonce,
 ) (*attestation.Attestation, error) {
@@ -92,11 +92,28 @@ func (c *Connection) FetchAttestation(
 	if err != nil {
 		return nil, err
 	}
-	return attestation.Verify(roster, data, nonce)
+	signed, err := attestation.Verify(roster, data, nonce)
+	if err == nil {
+		c.Tracer.RecordAttestation(roster, &signed.CheckpointStatement)
+	}
+	return signed, err
 }
 
-// ReadLinks calls visit with the verified links of each frame, until the response ends or visit returns false.
-func (c *Connection) ReadLinks(
+// StreamLinks calls visit with the proven links of each frame, until the response ends or visit returns false.
+// heights cover an attestation whose Earliest is attestedAt.
+func (c *Connection) StreamLinks(
+	ctx context.Context, roster *evidence.Roster, heights []uint64, attestedAt evidence.Time, visit func([]evidence.Delivery) bool,
+) error {
+	var refusal error
+	err := c.readLinks(ctx, roster, heights, true, func(links []evidence.Delivery) bool {
+		refusal = chainproof.CheckLaterLinks(roster, links, attestedAt)
+		return refusal == nil && visit(links)
+	})
+	return cmp.Or(refusal, err)
+}
+
+// readLinks calls visit with the certified links of each frame, until the response ends or visit returns false.
+func (c *Connection) readLinks(
 	ctx context.Context, roster *evidence.Roster, heights []uint64, isStream bool, visit func([]evidence.Delivery) bool,
 ) error {
 	body, err := c.OpenResponse(ctx, "/v1/evidence/links",
@@ -152,12 +169,11 @@ func readFrame(body io.Reader, size, maxSize int64) ([]byte, error) {
 	return frame.Bytes(), err
 }
 
-// FetchLinks returns verified links above heights, at least one.
-// Where retired keys can sign certificates, their digests lead to the closing.
+// FetchLinks returns links above heights that c.Tracer has proven, at least one.
 func (c *Connection) FetchLinks(ctx context.Context, roster *evidence.Roster, heights []uint64) (links []evidence.Delivery, _ error) {
 	c.transferCount.Add(1)
 	defer c.transferCount.Add(-1)
-	err := c.ReadLinks(ctx, roster, heights, false, func(frame []evidence.Delivery) bool {
+	err := c.readLinks(ctx, roster, heights, false, func(frame []evidence.Delivery) bool {
 		isFirst := links == nil // Reading on to the end keeps the connection.
 		links = append([]evidence.Delivery{}, frame...)
 		return isFirst
