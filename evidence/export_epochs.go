@@ -178,7 +178,7 @@ func (r *frameBodyReader) Read(buffer []byte) (int, error) {
 // bulletins are within every closing that f has. visit gets the roster of the bulletin's epoch. The caller has verified f.
 // If f has the closing of the last part's epoch, that part's CompleteThrough ends there.
 func (f *RosterFile) VerifyExport(input io.Reader, visit func(*Roster, *ExportedBulletin) error) ([]ExportPart, error) {
-	parts, err := f.verifyAnyExport(input, exportVisitor{visitBulletin: visit})
+	parts, err := f.verifyAnyExport(input, exportVisitor{visitBulletin: f.removeForgeableReleases(visit)})
 	if err != nil {
 		return nil, err
 	}

@@ -24,7 +24,7 @@ type ExportedBulletin struct {
 	Record
 	IsBodyWithheld bool
 	// Release is as in VerifiedProof. It comes from the first certificate of the bulletin's link or a successor
-	// in the same segment, and is nil if there is none or that is a ready certificate.
+	// in the same segment, and is nil if there is none, that is a ready certificate, or the epoch is forgeable.
 	Release *Interval
 }
 

@@ -76,6 +76,7 @@ type periodVerifier struct {
 // Of an archive file outside those, it reads only the manifest.
 // The visited bulletins are proven only if it returns no error. The caller has verified f.
 func (f *RosterFile) VerifyPeriod(request PeriodRequest) (*VerifiedPeriod, error) {
+	request.Visit = f.removeForgeableReleases(request.Visit)
 	v := &periodVerifier{PeriodRequest: request, epochs: f}
 	for _, path := range request.Paths {
 		parts, err := v.readFile(path, f.readUnverifiedParts)

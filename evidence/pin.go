@@ -43,6 +43,20 @@ func (f *RosterFile) FindClosing(epoch uint64) *Closing {
 	return nil
 }
 
+// IsForgeable reports whether f has the closing of epoch, and its retired keys and the faulty current members are one of its quorums.
+func (f *RosterFile) IsForgeable(epoch uint64) bool {
+	if f.FindClosing(epoch) == nil {
+		return false
+	}
+	roster, current, retiredCount := f.FindEpoch(epoch).Roster, f.GetAdopted().Roster, 0
+	for _, member := range roster.Members {
+		if index, isMember := current.FindMember(member.Name); !isMember || current.Members[index].NodeKey != member.NodeKey {
+			retiredCount++
+		}
+	}
+	return retiredCount+current.GetFaultBound() >= roster.GetQuorumSize()
+}
+
 // HasLostHead reports whether f declares a head of checkpoint, which is of roster's epoch, lost. No export can reach its digest.
 func (f *RosterFile) HasLostHead(roster *Roster, checkpoint *Checkpoint) bool {
 	return checkpoint.Digests != nil && slices.ContainsFunc(f.ListLosses(roster.Epoch), func(loss Loss) bool {

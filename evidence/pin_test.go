@@ -2,14 +2,14 @@ package evidence_test
 
 import (
 	"bytes"
-	"fmt"
+	"io"
+	"maps"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/hillcrest-clearing/quorate/evidence"
 	"github.com/hillcrest-clearing/quorate/internal/merkle"
-	"github.com/hillcrest-clearing/quorate/internal/testkit/knownbug"
 	"github.com/hillcrest-clearing/quorate/internal/testkit/testroster"
 )
 
@@ -218,22 +218,78 @@ func TestChainSkipsOpeningEntriesOnlyAtTheirDeclaredLoss(t *testing.T) {
 	}
 }
 
-// Leaked keys confirm a genuine link again, an hour later. No digest covers a confirmation.
+// Leaked keys confirm a genuine link again, promptly or an hour later. No digest covers a confirmation.
 func TestPinnedExportHasNoReleaseThatLeakedKeysChose(t *testing.T) {
 	t.Parallel()
-	h := newPinnedHistory("halt")
-	confirmed, forgedRelease := &h.deliveries[len(h.deliveries)-3], h.now.Add(time.Hour)
-	confirmed.Certificate = h.Certify(forgedRelease, h.listConfirmations(confirmed.Link)...)
-	var violation error
-	parts, err := h.successor.File.VerifyExport(bytes.NewReader(h.exportPeriod(h.period.Start, h.period.End)),
-		func(_ *evidence.Roster, bulletin *evidence.ExportedBulletin) error {
-			if bulletin.Release.Latest >= forgedRelease {
-				violation = fmt.Errorf("a pinned bulletin has the forged release time %s", bulletin.Release.Latest)
-			}
-			return nil
-		})
-	if err != nil || !evidence.ComputeCompleteness(parts).IsPinned {
-		violation = nil
+	for _, delay := range []time.Duration{0, time.Hour} {
+		h := newPinnedHistory("halt")
+		confirmed := &h.deliveries[len(h.deliveries)-3]
+		confirmed.Certificate = h.Certify(confirmed.Stamp.Latest.Add(delay), h.listConfirmations(confirmed.Link)...)
+		export := h.exportPeriod(h.period.Start, h.period.End)
+		checkPinned(t, h.successor.File, export, true)
+		checkHasRelease(t, h.successor.File, export, false)
 	}
-	knownbug.ExpectFailure(t, "K305", violation)
+}
+
+// Two retired keys and one faulty member are a quorum. Only the verifier's own file counts, since a forger would omit the rosters.
+func TestVotesProveAReleaseUntilRetiredKeysCanSignThem(t *testing.T) {
+	t.Parallel()
+	h := newEpochHistory(testroster.NewFirstEpoch(4), make([]evidence.Head, 4))
+	proof := h.encodeLastProof()
+	for retiredCount, expected := range []bool{true, true, false, false} {
+		names := []string{"node-0", "node-1", "node-2"}[:retiredCount]
+		drafted := h.epoch.NewSuccessor(nil, names)
+		successor := h.epoch.Adopt(drafted, h.heads, h.now)
+		export := writeEpochExport([]epochHistory{h, newEpochHistory(successor, successor.GetStartHeads())},
+			func(manifests []evidence.ExportManifest) { clear(manifests[1].Ranges) })
+		for _, data := range [][]byte{proof, export} {
+			checkHasRelease(t, successor.File, data, expected)
+			checkHasRelease(t, h.epoch.File, data, true)
+		}
+	}
+}
+
+func TestPeriodHasNoReleaseOfAForgeableEpoch(t *testing.T) {
+	t.Parallel()
+	h := newEpochHistory(testroster.NewFirstEpoch(4), make([]evidence.Head, 4))
+	successor := h.epoch.Adopt(h.epoch.NewSuccessor(nil, []string{"node-0", "node-1"}), h.heads, h.now)
+	second := newEpochHistory(successor, successor.GetStartHeads())
+	end := second.signSpacedHeads()
+	export := writeEpochExport([]epochHistory{h, second}, func(manifests []evidence.ExportManifest) {
+		manifests[1].Period = &evidence.CheckpointPeriod{End: end}
+	})
+	for trusted, expected := range map[*evidence.RosterFile]bool{h.epoch.File: true, successor.File: false} {
+		actual := map[uint64]bool{}
+		requireValue(trusted.VerifyPeriod(evidence.PeriodRequest{
+			Period: evidence.Interval{Earliest: startTime, Latest: end.Earliest}, Paths: []string{"export"},
+			Open: func(string) (io.ReadCloser, error) { return io.NopCloser(bytes.NewReader(export)), nil },
+			Visit: func(roster *evidence.Roster, bulletin *evidence.ExportedBulletin) error {
+				actual[roster.Epoch] = bulletin.Release != nil
+				return nil
+			},
+		}))
+		if !maps.Equal(actual, map[uint64]bool{1: expected, 2: true}) {
+			t.Errorf("the epochs have releases: %v, expected %t in epoch 1 and true in epoch 2", actual, expected)
+		}
+	}
+}
+
+// checkHasRelease takes a valid proof or export, all of whose bulletins are confirmed.
+func checkHasRelease(t *testing.T, trusted *evidence.RosterFile, data []byte, expected bool) {
+	t.Helper()
+	var actual bool
+	if bytes.HasPrefix(data, []byte("{")) {
+		proof := requireValue(trusted.VerifyProof(data))
+		if actual = proof.Release != nil; !proof.IsConfirmed {
+			t.Error("the proof is not confirmed")
+		}
+	} else {
+		requireValue(trusted.VerifyExport(bytes.NewReader(data), func(_ *evidence.Roster, bulletin *evidence.ExportedBulletin) error {
+			actual = actual || bulletin.Release != nil
+			return nil
+		}))
+	}
+	if second := strings.Contains(runSecondVerifier(t, trusted, data), `"release":`); actual != expected || second != expected {
+		t.Errorf("a release is reported: %t, and %t in the second verifier, expected %t", actual, second, expected)
+	}
 }

@@ -47,7 +47,8 @@ type VerifiedProof struct {
 	// Witnesses are the votes that confirm the link, and with it Record.Interval. In a three-phase
 	// epoch they are the echo votes that accept the batch, whose clocks bound Record.Interval.
 	Witnesses []Vote
-	// Release is the result of ComputeRelease, or nil if the proof has no confirming votes.
+	// Release is the result of ComputeRelease, or nil if the proof has no confirming votes, or if RosterFile.IsForgeable
+	// holds for their epoch in the verifier's file.
 	// A faulty sender can withhold a stamped bulletin until Release.Latest at most.
 	Release *Interval
 	// IsConfirmed is false if the proof has only a ready certificate and the verifier has no closing that covers it. The
@@ -154,7 +155,11 @@ func (f *RosterFile) VerifyProof(document []byte) (*VerifiedProof, error) {
 	if err != nil {
 		return nil, err
 	}
-	return epochs.findScope(proof.RosterDigest).verifyProof(&proof)
+	verified, err := epochs.findScope(proof.RosterDigest).verifyProof(&proof)
+	if err == nil && f.IsForgeable(verified.Roster.Epoch) {
+		verified.Release = nil
+	}
+	return verified, err
 }
 
 func (s *epochScope) verifyProof(proof *Proof) (*VerifiedProof, error) {

@@ -35,6 +35,24 @@ func (r *Roster) computeQuorumLatest(certificate *Certificate, entryIndex int) T
 	return selectVote(certificate.getBounds().byLatest, r.GetQuorumSize(), isAccepting).Interval.Latest
 }
 
+// removeForgeableReleases returns visit, which may be nil, for bulletins without the releases of the epochs that the verifier's file f
+// shows to be forgeable. No digest covers a confirmation, so retired keys can sign another one even for a pinned link.
+func (f *RosterFile) removeForgeableReleases(visit func(*Roster, *ExportedBulletin) error) func(*Roster, *ExportedBulletin) error {
+	if visit == nil {
+		return nil
+	}
+	epoch, isForgeable := uint64(0), false
+	return func(roster *Roster, bulletin *ExportedBulletin) error {
+		if roster.Epoch != epoch {
+			epoch, isForgeable = roster.Epoch, f.IsForgeable(roster.Epoch)
+		}
+		if isForgeable {
+			bulletin.Release = nil
+		}
+		return visit(roster, bulletin)
+	}
+}
+
 // CutoffVerdict states whether evidence proves that a bulletin meets a cutoff. Only CutoffBefore does.
 type CutoffVerdict string
 

@@ -21,13 +21,6 @@ epoch reach the closing. That also covers links that it stored under an earlier 
 The upstream reads a chain of 140,000 links fewer than four more times. No time was measured. An export of several epochs is not pinned if a sender restarted after
 its last bulletin of an epoch that has neither checkpoint, or if it has bulletins of an open epoch after its end.
 
-**Still open.**
-
-- K305: retired keys can choose the release time of a genuine link. No digest, closing or checkpoint covers a confirmation, and members hold different votes,
-  so a forged certificate looks like a second honest one. A pinned checkpoint could bound it only to a minute, and not in a proof.
-- After an unmarked rollback (F3), the discarded branch has valid certificates in an open epoch. A follower now compares a reply with the attested digest before it
-  stores it, as a subscription did. A branch that ends below the attested head still passes. A trace from the attested heads would refuse it. But every catch-up would
-  then wait for a read of the whole remaining epoch before its first record, and would stop at every upstream of the previous release.
+**Fixed later:** [the release time](bug-K305-release-time.md) and [a discarded branch](bug-F3-discarded-branch-at-followers.md).
 
 **Tests.** The vector `periods/forged-earlier-epoch.export`, `TestBulletinsOfAnEpochAfterTheEndAreNotPinned`, `chainproof/tracer_test.go` and `acceptance/retired_keys_test.go`.
-Marked: `TestPinnedExportHasNoReleaseThatLeakedKeysChose` and `TestVerifiedFeedRefusesAShortBranchOfAnUnmarkedRollback`.

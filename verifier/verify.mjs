@@ -556,6 +556,14 @@ class Chain {
     this.epochs = own.length > known.length ? own : known;
     this.gaps = listGaps(this.epochs, this.closings);
   }
+  /** @param {Roster} roster @returns whether the trusted roster has retired keys of that epoch that make a quorum with its faulty members. They can then sign any release. */
+  isForgeable({ epochs: { length } }) {
+    const { epochs } = this.trusted;
+    if (!epochs[length]?.previousClosing) return false;
+    const [roster, current] = [epochs[length - 1], epochs.find((_, index) => !epochs[index + 1]?.previousClosing) ?? this.trusted];
+    const retired = roster.names.filter((name, index) => !current.nodeKeys[current.names.indexOf(name)]?.equals(roster.nodeKeys[index]));
+    return retired.length + current.faultBound >= roster.quorumSize;
+  }
   /** @param {Roster} roster @returns the floor of the recovery that has closed its epoch, or 0 */
   getNextFloor(roster) {
     return this.epochs[roster.epochs.length]?.floor ?? 0;
@@ -857,7 +865,7 @@ function verifyProof(chain, proof, visit) {
   check(computeRootFromPath(leaf, bulletin.sequence - batch.firstSequence, batch.count, path).equals(batch.root), "bulletin is not in the batch");
   requireEqual("bulletin", bulletin, record);
   chain.checkBounds(roster, batch.firstSequence, batch.lastSequence, lastReady);
-  visit({ record, interval, release: isConfirmed ? stamp : null, roster });
+  visit({ record, interval, release: isConfirmed && !chain.isForgeable(roster) ? stamp : null, roster });
   const [held, end] = [buildRanges(record.sender, record.sequence, record.sequence), chain.getClosing(roster)?.heads[batch.sender]];
   return { unconfirmed: isConfirmed || (end && record.sequence <= end.last_sequence) ? [] : held, outside: chain.selectOutside(roster, held) };
 }
@@ -1030,6 +1038,7 @@ function readManifest(roster, reader, version) {
 function verifySegment(roster, reader, { version, withholdsBodies, senders, isArchive, checkpoints }, chain, visit) {
   /** @type {Map<Link, Interval | null>} */
   const releases = new Map();
+  const isForgeable = chain.isForgeable(roster);
   /** @type {Link[][]} each sender's links since its last certificate */
   const pendingLinks = senders.map(() => []);
   const certificates = buildArray(reader.readUint("certificate count", 4, 0, 8192), () => readCertificate(roster, reader));
@@ -1060,7 +1069,7 @@ function verifySegment(roster, reader, { version, withholdsBodies, senders, isAr
       const isConfirmed = roster.isTwoPhase || (version > 1 && certificate && listAcceptingVotes(certificate, confirmation).length >= roster.quorumSize);
       const stamp = isConfirmed ? computeRelease(roster, certificate, ready) : computeStamp(roster, certificate, ready.digest);
       if (isConfirmed) coverage.lastConfirmed = subject.lastSequence;
-      for (const pendingLink of pendingLinks[ready.sender].splice(0)) releases.set(pendingLink, isConfirmed ? stamp : null);
+      for (const pendingLink of pendingLinks[ready.sender].splice(0)) releases.set(pendingLink, isConfirmed && !isForgeable ? stamp : null);
     }
     return link;
   });

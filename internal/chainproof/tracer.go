@@ -13,20 +13,6 @@ import (
 // ErrTraceUnfinished reports that a context ended during a trace that had advanced. The next call continues it.
 var ErrTraceUnfinished = errors.New("the trace of the links to the group's heads is unfinished")
 
-// IsForgeable reports whether file has the closing of epoch, and its retired keys and f current members are one of its quorums.
-func IsForgeable(file *evidence.RosterFile, epoch uint64) bool {
-	if file.FindClosing(epoch) == nil {
-		return false
-	}
-	roster, current, retiredCount := file.FindEpoch(epoch).Roster, file.GetAdopted().Roster, 0
-	for _, member := range roster.Members {
-		if index, isMember := current.FindMember(member.Name); !isMember || current.Members[index].NodeKey != member.NodeKey {
-			retiredCount++
-		}
-	}
-	return retiredCount+current.GetFaultBound() >= roster.GetQuorumSize()
-}
-
 // FetchEntriesFunc returns the unverified result of ReadEntries at another node.
 type FetchEntriesFunc func(ctx context.Context, firstHeights, lastHeights []uint64) ([]*evidence.Ready, error)
 
@@ -123,14 +109,10 @@ func (t *Tracer) ProveLinks(
 	return err
 }
 
-// listChains returns, by sender, the links that need a trace, each with the trusted digests at and above them.
-func (t *Tracer) listChains(
-	ctx context.Context, roster *evidence.Roster, heights []uint64, links []evidence.Delivery,
-) (map[int]*tracedChain, error) {
-	file := t.GetRosterFile()
-	if digest := file.Roster.GetDigest(); digest != t.rosterDigest {
-		t.rosterDigest, t.traces = digest, map[traceKey]*attestedTrace{}
-	}
+// groupRetainedLinks returns links by sender, without those that file gives up. It requires that they lie above heights.
+func groupRetainedLinks(
+	file *evidence.RosterFile, roster *evidence.Roster, heights []uint64, links []evidence.Delivery,
+) (map[int][]evidence.Delivery, error) {
 	ends, losses, linksBySender := file.ListRetainedHeads(roster.Epoch), file.ListLosses(roster.Epoch), map[int][]evidence.Delivery{}
 	for _, link := range links {
 		sender, height := link.Ready.Sender, link.Ready.Height
@@ -143,7 +125,22 @@ func (t *Tracer) listChains(
 			linksBySender[sender] = append(linksBySender[sender], link)
 		}
 	}
-	chains := map[int]*tracedChain{}
+	return linksBySender, nil
+}
+
+// listChains returns, by sender, the links that need a trace, each with the trusted digests at and above them.
+func (t *Tracer) listChains(
+	ctx context.Context, roster *evidence.Roster, heights []uint64, links []evidence.Delivery,
+) (map[int]*tracedChain, error) {
+	file := t.GetRosterFile()
+	if digest := file.Roster.GetDigest(); digest != t.rosterDigest {
+		t.rosterDigest, t.traces = digest, map[traceKey]*attestedTrace{}
+	}
+	linksBySender, err := groupRetainedLinks(file, roster, heights, links)
+	if err != nil {
+		return nil, err
+	}
+	ends, losses, chains := file.ListRetainedHeads(roster.Epoch), file.ListLosses(roster.Epoch), map[int]*tracedChain{}
 	for sender, senderLinks := range linksBySender {
 		chain, lastHeight := &tracedChain{fetchHeight: heights[sender]}, senderLinks[len(senderLinks)-1].Ready.Height
 		var trusted []evidence.Position
@@ -220,13 +217,12 @@ func (c *tracedChain) addPredecessor(entry *evidence.Ready) {
 // extendTraces follows entries downward from each sender's item of provenHeights, which it updates, to its last link.
 func extendTraces(chains map[int]*tracedChain, provenHeights []uint64, entries []*evidence.Ready) (hasAdvanced bool) {
 	for _, entry := range entries {
-		chain := chains[entry.Sender]
-		if chain == nil || len(chain.links) == 0 {
-			continue
-		} else if !chain.isConnected() {
+		switch chain := chains[entry.Sender]; {
+		case chain == nil || len(chain.links) == 0:
+		case !chain.isConnected():
 			hasAdvanced, provenHeights[entry.Sender] = chain.extendSegment(entry) || hasAdvanced, 0
-		} else if entry.Height == provenHeights[entry.Sender] && entry.Height > chain.links[len(chain.links)-1].Height &&
-			entry.Digest == chain.digests[entry.Height] {
+		case entry.Height == provenHeights[entry.Sender] && entry.Height > chain.links[len(chain.links)-1].Height &&
+			entry.Digest == chain.digests[entry.Height]:
 			chain.addPredecessor(entry)
 			provenHeights[entry.Sender], hasAdvanced = entry.Height-1, true
 		}

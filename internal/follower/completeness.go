@@ -8,7 +8,6 @@ import (
 
 	"github.com/hillcrest-clearing/quorate/evidence"
 	"github.com/hillcrest-clearing/quorate/internal/attestation"
-	"github.com/hillcrest-clearing/quorate/internal/chainproof"
 	"github.com/hillcrest-clearing/quorate/internal/health"
 	"github.com/hillcrest-clearing/quorate/internal/history"
 	"github.com/hillcrest-clearing/quorate/internal/nodeerror"
@@ -32,7 +31,7 @@ func (f *Follower) GetHealth() health.State {
 // before the follower knew that the keys were retired, or from an earlier release.
 func (f *Follower) mayHaveForgedLinks() bool {
 	return !f.history.HasClosedEpochs() && slices.ContainsFunc(f.history.ListParts(), func(part *history.Part) bool {
-		return part.IsClosed() && part.NeedsLinks() && chainproof.IsForgeable(f.GetRosterFile(), part.File.Roster.Epoch)
+		return part.IsClosed() && part.NeedsLinks() && f.GetRosterFile().IsForgeable(part.File.Roster.Epoch)
 	})
 }
 

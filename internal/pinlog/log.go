@@ -14,7 +14,6 @@ import (
 	"time"
 
 	"github.com/hillcrest-clearing/quorate/evidence"
-	"github.com/hillcrest-clearing/quorate/internal/chainproof"
 	"github.com/hillcrest-clearing/quorate/internal/codec"
 	"github.com/hillcrest-clearing/quorate/internal/textfile"
 )
@@ -63,7 +62,7 @@ type Log struct {
 // Open returns the log of epoch in directory, which the first Add creates. file has that epoch and the later ones.
 func Open(directory string, file *evidence.RosterFile, epoch uint64) *Log {
 	l := &Log{directory: directory, closing: file.FindClosing(epoch)}
-	l.isForgeable = chainproof.IsForgeable(file, epoch)
+	l.isForgeable = file.IsForgeable(epoch)
 	l.getPinnedCount = sync.OnceValue(l.findPinnedCount)
 	l.root.Store(new(l.readRoot()))
 	return l

@@ -53,7 +53,8 @@ func (c *cutoffTerms) describeVerdict(verdict evidence.CutoffVerdict) string {
 			"more than %s after its interval. Its sender may have withheld it and decided later, or an outage may have delayed it. "+
 			"Another member's evidence may prove an earlier release.", c.minLifetime),
 		evidence.CutoffUnprovenRelease: "The bulletin existed by the cutoff, but this file has no release time for it, so its sender " +
-			"may have withheld it for any time. Another member's evidence may have one.",
+			"may have withheld it for any time. Another member's evidence may have one, unless the given roster " +
+			"has retired so many keys of its epoch that their votes prove none.",
 		evidence.CutoffStraddles: "The cutoff lies inside the interval. The bulletin is not proven to have existed by then, " +
 			"so it does not meet the cutoff.",
 		evidence.CutoffAfter: "The whole interval lies after the cutoff. The bulletin does not meet it.",

@@ -15,6 +15,7 @@ type proofFindings struct {
 	Witnesses        []witness    `json:"witnesses"`
 	listsWitnesses   bool
 	isTwoPhase       bool
+	isForgeable      bool
 	cutoffTerms      *cutoffTerms
 }
 
@@ -35,6 +36,7 @@ func (r *reporter) verifyProof(document []byte) (findings, error) {
 		IsConfirmed: proof.IsConfirmed, listsWitnesses: r.ListsRows, cutoffTerms: r.getCutoffTerms(proof.Roster),
 	}
 	result.IsOutsideHistory, result.isTwoPhase = proof.IsOutsideHistory, proof.Roster.IsTwoPhase()
+	result.isForgeable = r.trusted.IsForgeable(proof.Roster.Epoch)
 	if !proof.IsConfirmed {
 		r.warnings = append(r.warnings, "the file does not prove that the group delivered this bulletin.")
 	}
@@ -88,10 +90,13 @@ func (p *proofFindings) writeText(page *page) {
 	page.writeHeading("Time (UTC)")
 	page.writeField("Earliest", bulletin.Interval.Earliest.String())
 	page.writeField("Latest", fmt.Sprintf("%s (%s later)", bulletin.Interval.Latest, bulletin.Interval.GetWidth()))
-	if bulletin.Release == nil {
-		page.writeField("Released", "not proven: this file has no confirming votes")
-	} else {
+	switch {
+	case bulletin.Release != nil:
 		page.writeField("Released", "by "+bulletin.Release.Latest.String())
+	case p.isForgeable:
+		page.writeField("Released", "not proven: retired keys can sign the votes of this epoch")
+	default:
+		page.writeField("Released", "not proven: this file has no confirming votes")
 	}
 	page.writeParagraph("%s A sender can withhold a bulletin that has its interval. Once it is released, "+
 		"an honest member holds its certificate, and the group delivers it without the sender.", intervalMeaning)
