@@ -29,6 +29,8 @@ type View struct {
 		Contains(sender int, head evidence.Position) bool
 	}
 	Time evidence.Interval
+	// MayBeStale is true if a common freeze could have left Time.Latest behind. No checkpoint is signed then: see HasRequest.
+	MayBeStale bool
 	// ListLockedHeights returns, by sender, the height of the delivered links and of those that the member
 	// had locked by lockedBy and still holds. It returns nil if the member is no longer live.
 	ListLockedHeights func(lockedBy evidence.Time) []uint64
@@ -160,6 +162,11 @@ func (m *Member) sendQueries(now time.Duration) {
 	for peer := range m.roster.Members {
 		m.HandleConnection(peer)
 	}
+}
+
+// HasRequest reports whether a checkpoint awaits this member's signature, and so a View without MayBeStale.
+func (m *Member) HasRequest() bool {
+	return slices.ContainsFunc(m.witness, func(slot witnessSlot) bool { return slot.request != nil })
 }
 
 // Tick does all that depends on time or on view, which is nil unless the member is live. It returns true

@@ -23,3 +23,20 @@ func TestMemberDiscardsAndRefusesACheckpointOfAFutureTime(t *testing.T) {
 		t.Error("the member has adopted a peer's copy")
 	}
 }
+
+func TestCheckpointIsSignedOnlyWithATimeThatNoFreezeHasLeftBehind(t *testing.T) {
+	for freezeLength, isExpected := range map[time.Duration]bool{0: true, 5 * time.Second: false} {
+		s := newSimulation(t, 1, 1)
+		s.loadEnd = 0
+		member, view := s.members[0], s.getView(0)
+		member.Demand(view.Time.Earliest)
+		view.MayBeStale = true
+		if member.Tick(s.now, view); member.GetLatest() != nil || !member.HasRequest() {
+			t.Fatalf("checkpoint is %+v, expected a waiting request", member.GetLatest())
+		}
+		view.MayBeStale, view.Time.Latest = false, view.Time.Latest.Add(freezeLength)
+		if member.Tick(s.now, view); (member.GetLatest() != nil) != isExpected || member.HasRequest() {
+			t.Errorf("checkpoint is %+v after a freeze of %s, expected one only without a freeze", member.GetLatest(), freezeLength)
+		}
+	}
+}

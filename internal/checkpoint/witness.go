@@ -79,7 +79,7 @@ func (w witness) decideRequests(view *View, sign func(collector int, statement *
 		switch hasStarted := view.Time.Earliest >= request.Earliest; {
 		case view.Time.Latest > request.Latest || hasStarted && !slot.coversLocks(view):
 			slot.request = nil
-		case hasStarted && view.hasDelivered(request):
+		case hasStarted && (!view.MayBeStale || slot.nonce != nil) && view.hasDelivered(request):
 			slot.request = nil
 			sign(collector, request)
 		default:

@@ -101,9 +101,16 @@ func (d *checkpointDriver) readView() *checkpoint.View {
 	if !hasTime {
 		return nil
 	}
-	return &checkpoint.View{
+	view := &checkpoint.View{
 		Delivered: delivered.Lengths, Digests: delivered.Digests, PastHeads: d.pastHeads, Time: now, ListLockedHeights: d.listLockedHeights,
 	}
+	d.mutex.Lock()
+	view.MayBeStale = !d.member.HasRequest()
+	d.mutex.Unlock()
+	if readAt := d.node.counter.Read(); !view.MayBeStale {
+		view.Time.Latest = max(now.Latest, d.node.timekeeper.QuerySource()(readAt))
+	}
+	return view
 }
 
 func (d *checkpointDriver) listLockedHeights(lockedBy evidence.Time) (heights []uint64) {

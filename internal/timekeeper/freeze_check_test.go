@@ -45,6 +45,8 @@ type machine struct {
 	// If sourceCost is not 0, the source drops the queries that exceed sourceBudget.
 	sourceCost   time.Duration
 	sourceBudget ratelimit.Bucket
+	// lossCount is the number of further queries that are lost.
+	lossCount int
 	// forgeTime, if not nil, gives both bounds of each time reply. Such a reply has no delay.
 	forgeTime func() evidence.Time
 }
@@ -93,8 +95,8 @@ func (m *machine) ReadSample(ctx context.Context) (clock.Sample, error) {
 			now = evidence.Time(counterValue)
 		}
 		now, delay, errorBound = now.Add(m.sourceOffset), m.sourceDelay, 100*time.Microsecond+m.addedError
-		if !m.sourceBudget.TryCharge(counterValue, m.sourceCost, 8*m.sourceCost) {
-			delay = time.Hour
+		if !m.sourceBudget.TryCharge(counterValue, m.sourceCost, 8*m.sourceCost) || m.lossCount > 0 {
+			delay, m.lossCount = time.Hour, max(0, m.lossCount-1)
 		}
 	})
 	if delay > 0 && !wait.ForDuration(ctx, delay) {

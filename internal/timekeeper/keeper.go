@@ -120,7 +120,7 @@ func New(config Config) *Keeper {
 	}, keeper.timerDeadline)
 	keeper.checker.replies, keeper.checker.hasReplies = map[int]evidence.Interval{}, make(chan struct{}, 1)
 	keeper.requests.signal = make(chan struct{}, 1)
-	keeper.requests.publishSample(clock.Sample{}, 0)
+	keeper.requests.newest.Store(&numberedSample{replaced: make(chan struct{})})
 	keeper.checker.sample = newPeerSample(config.Roster.GetMemberCount(), config.Self, config.Roster.GetFaultBound())
 	keeper.peerTimes.aheadAt = make([]time.Duration, config.Roster.GetMemberCount())
 	keeper.stateFile.isOutdated = make(chan struct{}, 1)

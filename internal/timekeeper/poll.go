@@ -8,7 +8,6 @@ import (
 	"github.com/hillcrest-clearing/quorate/internal/clock"
 	"github.com/hillcrest-clearing/quorate/internal/config"
 	"github.com/hillcrest-clearing/quorate/internal/timesource"
-	"github.com/hillcrest-clearing/quorate/internal/wait"
 )
 
 // A query's timeout is the poll interval, within these bounds, so that a lost packet costs one poll.
@@ -18,7 +17,8 @@ func (k *Keeper) pollSource(ctx context.Context) {
 	shortTimeout := min(max(k.config.PollInterval, minQueryTimeout), maxQueryTimeout)
 	// After a slow or failed query, the next waits as long as its answer could still give a counted reading.
 	longTimeout := max(shortTimeout, min(k.config.Roster.Limits.MaxReadingWidth, k.config.MaxRoundAge))
-	for timeout := longTimeout; ; {
+	defer k.requests.isSourceResponsive.Store(false)
+	for timeout, lastElapsed := longTimeout, time.Duration(0); ; {
 		isDue := k.waitForPoll(ctx)
 		if ctx.Err() != nil {
 			return
@@ -44,14 +44,16 @@ func (k *Keeper) pollSource(ctx context.Context) {
 		}
 		if !isStalled {
 			k.detectBan(err)
-			k.requests.isSourceResponsive.Store(elapsed <= sampleTimeout && k.allowsOnDemandQuery())
-		}
-		if err == nil {
-			if k.config.Roster.GetFaultBound() == 0 {
-				k.RecordPeerTime(k.config.Self, sample.Earliest)
+			isFirstLoss := k.requests.lostPollCount == 1 && k.requests.isSourceResponsive.Load()
+			if k.requests.isSourceResponsive.Store((err == nil || isFirstLoss) && !k.isRateLimited()); err == nil {
+				k.requests.pollDuration.Store(int64(max(elapsed, lastElapsed)))
+				lastElapsed = elapsed
 			}
-			k.requests.publishSample(sample, queryNumber)
 		}
+		if err == nil && k.config.Roster.GetFaultBound() == 0 {
+			k.RecordPeerTime(k.config.Self, sample.Earliest)
+		}
+		k.publishSample(sample, err, queryNumber)
 	}
 }
 
@@ -59,18 +61,15 @@ func (k *Keeper) pollSource(ctx context.Context) {
 func (k *Keeper) runOptionalQuery(ctx context.Context, startedAt time.Duration, queryNumber uint64) {
 	k.requests.budget.Charge(startedAt, demandCost)
 	k.requests.hasQueriedSincePoll = true
-	switch sample, isStalled, err := k.querySource(ctx, sampleTimeout); {
-	case err == nil:
-		k.requests.publishSample(sample, queryNumber)
-	case errors.Is(err, timesource.ErrRateLimited), errors.Is(err, timesource.ErrDenied):
+	sample, isStalled, err := k.querySource(ctx, max(sampleTimeout, 2*time.Duration(k.requests.pollDuration.Load())))
+	if errors.Is(err, timesource.ErrRateLimited) || errors.Is(err, timesource.ErrDenied) {
 		k.recordPoll(sample, err, startedAt, false)
 		k.detectBan(err)
 		k.requests.isSourceResponsive.Store(false)
-	case isStalled:
-		wait.SendSignal(k.requests.signal)
-	default:
-		k.requests.recordOutcome(false, k.config.Counter.Read())
+	} else if err == nil || !isStalled {
+		k.requests.recordOutcome(err, k.config.Counter.Read())
 	}
+	k.publishSample(sample, err, queryNumber)
 }
 
 // waitForPoll returns true once a regular or an early poll is due, and false if a request demands a query or ctx ends first.

@@ -1,11 +1,11 @@
 package timekeeper
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"slices"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -19,12 +19,14 @@ import (
 // A freeze of many machines shows only in a sample that is taken after it. With f > 0 the stamp
 // rule and the freeze check tolerate f members without one, so these limits protect the votes and the server.
 const (
-	// sampleTimeout bounds the wait for each query. It is counted in steps, so a stall of the process uses only one.
+	// sampleTimeout is the least timeout of a query on demand. A wait is counted in steps, so a stall of the process uses only one.
 	sampleTimeout, sampleTimeoutStep = 50 * time.Millisecond, 10 * time.Millisecond
 	// A node sends one query on demand for each demandCost, after a burst of demandBurst.
 	demandCost, demandBurst = time.Millisecond, 50 * time.Millisecond
-	// The server may drop queries above some rate, and the polls with them. So a timeout suspends the
-	// requests for a backoff that doubles within these bounds, until backoffResetCount in a row have been answered.
+	// A lost query is repeated. But the server may drop queries above some rate, and the polls with them.
+	// So each loss adds lossCost to a debt, each answer subtracts 1, and a debt above maxLossDebt suspends the requests.
+	lossCost, maxLossDebt = 4, 8
+	// That backoff doubles within these bounds, until backoffResetCount queries have been answered after one.
 	minDemandBackoff, maxDemandBackoff, backoffResetCount = 250 * time.Millisecond, 64 * time.Second, 100
 	// A server may also ban a client above some rate. DENY, or banPollCount polls in a row that time out after
 	// a query on demand, suspend the requests until banHoldTime after the last of those.
@@ -40,25 +42,30 @@ type sampleRequests struct {
 	// queryCount is the number of queries that have begun.
 	queryCount atomic.Uint64
 	newest     atomic.Pointer[numberedSample]
-	// isSourceResponsive is true if the last poll gave a sample within sampleTimeout, and the server allows queries on demand.
+	// isSourceResponsive is true if the last poll gave a sample or was the first to time out, and the server does not limit the rate.
 	isSourceResponsive atomic.Bool
+	// pollDuration is the greater of the last two polls that gave a sample. A freeze can shorten one.
+	pollDuration atomic.Int64
 	// suspendedUntil is the counter value at which the backoff ends.
 	suspendedUntil atomic.Int64
-	// Only pollSource uses budget, hasQueriedSincePoll and lostPollCount. The last two start anew with each answered poll.
-	budget              ratelimit.Bucket
-	hasQueriedSincePoll bool
-	lostPollCount       int
 
-	mutex       sync.Mutex
-	backoff     time.Duration
-	answerCount int
+	// Only pollSource uses the fields below. hasQueriedSincePoll and lostPollCount start anew with each answered poll.
+	budget                ratelimit.Bucket
+	hasQueriedSincePoll   bool
+	lostPollCount         int
+	backoff               time.Duration
+	lossDebt, answerCount int
 }
 
 // numberedSample is the result of the query with the number queryNumber, which starts at 1.
 type numberedSample struct {
 	clock.Sample
 	queryNumber uint64
-	// replaced is closed when a newer sample exists.
+	// isLost is true if the query gave no sample.
+	isLost bool
+	// aheadSince is the counter value from which all samples have been after the trusted time, or 0.
+	aheadSince time.Duration
+	// replaced is closed when a newer result exists.
 	replaced chan struct{}
 }
 
@@ -77,22 +84,31 @@ func (r *sampleRequests) startQuery() uint64 {
 	return r.queryCount.Add(1)
 }
 
-func (r *sampleRequests) publishSample(sample clock.Sample, queryNumber uint64) {
-	if previous := r.newest.Swap(&numberedSample{sample, queryNumber, make(chan struct{})}); previous != nil {
-		close(previous.replaced)
+// publishSample gives the waiting callers the result of a query.
+func (k *Keeper) publishSample(sample clock.Sample, err error, queryNumber uint64) {
+	previous, now := k.requests.newest.Load(), k.config.Counter.Read()
+	result := &numberedSample{Sample: sample, queryNumber: queryNumber, isLost: err != nil, replaced: make(chan struct{})}
+	if own, hasTime := k.GetInterval(); result.isLost || !hasTime {
+		result.aheadSince = previous.aheadSince
+	} else if k.projectSample(sample, now).Earliest > own.Latest {
+		result.aheadSince = cmp.Or(previous.aheadSince, now)
 	}
+	k.requests.newest.Store(result)
+	close(previous.replaced)
 }
 
-// recordOutcome updates the backoff after a wait that has ended at the counter value now.
-func (r *sampleRequests) recordOutcome(hasSample bool, now time.Duration) {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	if hasSample {
+// recordOutcome updates the backoff after a query on demand that has ended with err at the counter value now.
+func (r *sampleRequests) recordOutcome(err error, now time.Duration) {
+	if err == nil {
+		r.lossDebt = max(0, r.lossDebt-1)
 		if r.answerCount++; r.answerCount == backoffResetCount {
 			r.backoff = 0
 		}
-	} else if now >= time.Duration(r.suspendedUntil.Load()) {
-		r.backoff, r.answerCount = min(max(2*r.backoff, minDemandBackoff), maxDemandBackoff), 0
+		return
+	}
+	if r.lossDebt += lossCost; r.lossDebt > maxLossDebt || !errors.Is(err, context.DeadlineExceeded) {
+		// The burst that a rate limit allows after the backoff does not pay this debt.
+		r.backoff, r.lossDebt, r.answerCount = min(max(2*r.backoff, minDemandBackoff), maxDemandBackoff), 2*maxLossDebt, 0
 		r.suspendedUntil.Store(int64(now + r.backoff))
 	}
 }
@@ -111,9 +127,7 @@ func (k *Keeper) detectBan(err error) {
 	if !r.hasQueriedSincePoll || r.lostPollCount < banPollCount {
 		return
 	}
-	r.mutex.Lock()
 	r.suspendedUntil.Store(int64(k.config.Counter.Read() + banHoldTime))
-	r.mutex.Unlock()
 	if r.lostPollCount == banPollCount {
 		k.config.Logger.Warn("time source has stopped answering after queries on demand, which are now suspended: "+
 			"if its server limits the rate, set time_poll_interval above its default", "duration", banHoldTime)
@@ -121,10 +135,8 @@ func (k *Keeper) detectBan(err error) {
 }
 
 // IsSourceResponsive reports whether QuerySource can be expected to get a sample at the counter value now. It takes no lock.
-// It is false with f = 0, where ConfirmVoteTime protects the stamps.
 func (k *Keeper) IsSourceResponsive(now time.Duration) bool {
-	return k.config.Roster.GetFaultBound() > 0 && k.requests.isSourceResponsive.Load() &&
-		now >= time.Duration(k.requests.suspendedUntil.Load())
+	return k.requests.isSourceResponsive.Load() && now >= time.Duration(k.requests.suspendedUntil.Load())
 }
 
 // requestSample asks for a query, unless the source is not expected to answer it. With f = 0 the source is
@@ -142,50 +154,76 @@ func (k *Keeper) requestSample() (request sampleRequest, isRequested bool) {
 	return request, isRequested
 }
 
-// waitForSample returns a sample whose query began after request. It gives up at its timeout, or once the node refuses time.
+// waitForSample is waitForAnswer for a freeze check. With f > 0 that can ask the peers, and so waits for no slow source.
 func (k *Keeper) waitForSample(request sampleRequest) (clock.Sample, error) {
-	remaining := sampleTimeout
-	if k.config.Roster.GetFaultBound() == 0 {
-		remaining = checkTimeout + k.config.PollInterval
+	timeout := k.getMaxSampleWait()
+	if k.config.Roster.GetFaultBound() > 0 {
+		if timeout = sampleTimeout; time.Duration(k.requests.pollDuration.Load()) > timeout {
+			return clock.Sample{}, errNoSample
+		}
 	}
-	for {
+	answer, err := k.waitForAnswer(request, timeout)
+	if err != nil {
+		return clock.Sample{}, err
+	}
+	return answer.Sample, nil
+}
+
+// waitForAnswer returns a sample whose query began after request, and repeats lost queries. It gives up
+// after timeout, or once the node refuses time. With f > 0 it also does once the source is not responsive.
+func (k *Keeper) waitForAnswer(request sampleRequest, timeout time.Duration) (*numberedSample, error) {
+	hasFaultBound := k.config.Roster.GetFaultBound() > 0
+	steps := time.NewTicker(sampleTimeoutStep)
+	defer steps.Stop()
+	for remaining := timeout; ; {
 		newest := k.requests.newest.Load()
 		if _, err := k.GetTime(); err != nil {
-			return clock.Sample{}, err
+			return nil, err
 		}
-		if newest.queryNumber > request.queryCount {
-			k.requests.recordOutcome(true, k.config.Counter.Read())
-			return newest.Sample, nil
-		}
-		if remaining <= 0 {
-			k.requests.recordOutcome(false, k.config.Counter.Read())
-			return clock.Sample{}, errNoSample
+		isAfterRequest := newest.queryNumber > request.queryCount
+		switch {
+		case isAfterRequest && !newest.isLost:
+			return newest, nil
+		case remaining <= 0 || hasFaultBound && !k.IsSourceResponsive(k.config.Counter.Read()):
+			return nil, errNoSample
+		case isAfterRequest:
+			request.queryCount = newest.queryNumber
+			wait.SendSignal(k.requests.signal)
 		}
 		select {
 		case <-newest.replaced:
 			// If that query began before request, the next has only just begun.
-			if k.IsSourceResponsive(k.config.Counter.Read()) {
-				remaining = sampleTimeout
+			if newest.queryNumber < request.queryCount && !k.requests.newest.Load().isLost {
+				remaining = timeout
 			}
-		case <-time.After(sampleTimeoutStep):
+		case <-steps.C:
 			remaining -= sampleTimeoutStep
 		}
 	}
 }
 
+// getMaxSampleWait returns the timeout of waitForAnswer for a caller that has no other way to reveal a freeze.
+func (k *Keeper) getMaxSampleWait() time.Duration { return checkTimeout + k.config.PollInterval }
+
 // QuerySource takes a sample that begins after the call. For a counter value before the call, getLatest returns a bound
-// on the true time that holds after any freeze, if the source is correct. It returns 0 if the source gave no sample in time.
+// on the true time that holds after any freeze, if the source is correct. It returns 0 if the source gives no sample, or is outvoted.
 // The bound omits the result of computeExcessWidth.
 func (k *Keeper) QuerySource() (getLatest func(counterValue time.Duration) evidence.Time) {
 	if request, isRequested := k.requestSample(); isRequested {
-		if sample, err := k.waitForSample(request); err == nil {
-			excess := k.computeExcessWidth(sample)
+		if sample, err := k.waitForAnswer(request, k.getMaxSampleWait()); err == nil && !k.isOutvoted(sample) {
+			excess := k.computeExcessWidth(sample.Sample)
 			return func(counterValue time.Duration) evidence.Time {
-				return k.projectSample(sample, counterValue).Latest.Add(-excess)
+				return k.projectSample(sample.Sample, counterValue).Latest.Add(-excess)
 			}
 		}
 	}
 	return func(time.Duration) evidence.Time { return 0 }
+}
+
+// isOutvoted reports whether the source is still after the trusted time, although all samples
+// of the newest round are from after its lead began. A freeze would have moved those too.
+func (k *Keeper) isOutvoted(sample *numberedSample) bool {
+	return sample.aheadSince != 0 && k.snapshot.Load().NonceAt > sample.aheadSince+2*k.config.PollInterval
 }
 
 // computeExcessWidth returns by how much sample is wider than twice the (f+1)-th narrowest source of the newest round.

@@ -112,7 +112,7 @@ func TestQuerySourceBoundsTheTimeAfterACommonFreeze(t *testing.T) {
 
 // querySourceRepeatedly calls QuerySource in callerCount loops for duration. It returns the number of
 // the source's queries, and that of the calls that ended with a timeout. The member must keep its time and its verdict.
-func (m *machine) querySourceRepeatedly(t *testing.T, callerCount int, duration time.Duration) (sampleCount, timeoutCount int) {
+func (m *machine) querySourceRepeatedly(t *testing.T, callerCount int, duration, maxDelay time.Duration) (sampleCount, timeoutCount int) {
 	t.Helper()
 	m.updateState(func() { m.sampleCount = 0 })
 	var group sync.WaitGroup
@@ -121,8 +121,8 @@ func (m *machine) querySourceRepeatedly(t *testing.T, callerCount int, duration 
 			for deadline := time.Now().Add(duration); time.Now().Before(deadline); time.Sleep(100 * time.Microsecond) {
 				startedAt := time.Now()
 				m.keeper.QuerySource()
-				if elapsed := time.Since(startedAt); elapsed > sampleTimeout+sampleTimeoutStep {
-					t.Errorf("QuerySource took %s, expected about %s at most", elapsed, sampleTimeout)
+				if elapsed := time.Since(startedAt); elapsed > maxDelay {
+					t.Errorf("QuerySource took %s, expected at most %s", elapsed, maxDelay)
 				} else if elapsed >= sampleTimeout {
 					m.updateState(func() { timeoutCount++ })
 				}
@@ -137,7 +137,7 @@ func (m *machine) querySourceRepeatedly(t *testing.T, callerCount int, duration 
 func TestQueriesOnDemandAreSharedWithinBudget(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const duration = time.Second
-		sampleCount, timeoutCount := startMachines(t, 4)[0].querySourceRepeatedly(t, 20, duration)
+		sampleCount, timeoutCount := startMachines(t, 4)[0].querySourceRepeatedly(t, 20, duration, sampleTimeout)
 		if maxCount := int((duration+demandBurst)/demandCost) + 10; sampleCount > maxCount || sampleCount < maxCount/2 || timeoutCount > 0 {
 			t.Errorf("%d queries and %d timeouts, expected %d to %d and 0", sampleCount, timeoutCount, maxCount/2, maxCount)
 		}
@@ -145,13 +145,13 @@ func TestQueriesOnDemandAreSharedWithinBudget(t *testing.T) {
 }
 
 func TestUnresponsiveSourceDelaysFewCalls(t *testing.T) {
-	for _, name := range []string{"down", "slow", "rate-limited"} {
+	for _, name := range []string{"down", "rate-limited"} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				const duration = 3 * time.Second
 				machines := startMachines(t, 4)
 				updateMachines(machines[:1], sourceFaults[name])
-				sampleCount, timeoutCount := machines[0].querySourceRepeatedly(t, 1, duration)
+				sampleCount, timeoutCount := machines[0].querySourceRepeatedly(t, 1, duration, sampleTimeout)
 				if maxCount := int(duration/defaultPollInterval) + 2; sampleCount > maxCount || timeoutCount > 2 {
 					t.Errorf("%d queries and %d timeouts, expected at most %d and 2", sampleCount, timeoutCount, maxCount)
 				}
@@ -165,6 +165,32 @@ func TestUnresponsiveSourceDelaysFewCalls(t *testing.T) {
 	}
 }
 
+// maxLossDelay is the wait for a lost poll and two repetitions.
+const maxLossDelay = defaultPollInterval + 2*sampleTimeout
+
+// Depending on the phase, the first lost query is a poll or on demand.
+func TestSilentSourceDelaysFewCalls(t *testing.T) {
+	for phase := time.Duration(0); phase < defaultPollInterval; phase += sampleTimeout {
+		synctest.Test(t, func(t *testing.T) {
+			member := startMachines(t, 4)[0]
+			time.Sleep(phase)
+			member.updateState(func() { member.sourceDelay = time.Hour })
+			// The poll after a lost one has twice the timeout.
+			if _, timeoutCount := member.querySourceRepeatedly(t, 1, 3*time.Second, maxLossDelay+2*defaultPollInterval); timeoutCount > 2 {
+				t.Errorf("%d timeouts, expected at most 2", timeoutCount)
+			}
+		})
+	}
+}
+
+func TestSlowSourceDelaysACallByTwoRoundTripsAtMost(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		machines := startMachines(t, 4)
+		updateMachines(machines[:1], sourceFaults["slow"])
+		machines[0].querySourceRepeatedly(t, 2, 3*time.Second, 2*machines[0].sourceDelay)
+	})
+}
+
 // The servers answer twice as many queries as the polls need, and drop the others without a kiss-of-death.
 func TestQueriesOnDemandBackOffFromASilentRateLimit(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
@@ -175,7 +201,7 @@ func TestQueriesOnDemandBackOffFromASilentRateLimit(t *testing.T) {
 		defer group.Wait()
 		for _, member := range machines {
 			group.Go(func() {
-				if _, timeoutCount := member.querySourceRepeatedly(t, 1, duration); timeoutCount > maxTimeoutCount {
+				if _, timeoutCount := member.querySourceRepeatedly(t, 1, duration, maxLossDelay); timeoutCount > maxTimeoutCount {
 					t.Errorf("%d timeouts in %s, expected at most %d", timeoutCount, duration, maxTimeoutCount)
 				}
 			})

@@ -2,6 +2,8 @@ package timekeeper
 
 import (
 	"fmt"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -9,25 +11,80 @@ import (
 	"github.com/hillcrest-clearing/quorate/internal/testkit/knownbug"
 )
 
-// An echo's latest is the maximum of trusted time and the result of QuerySource. A stamp tolerates f stale echoes.
-// The sources are correct and do not freeze, but answer after sampleTimeout.
-func TestCommonFreezeWithSlowSourcesGivesNoStaleVoteTimes(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		machines := startMachines(t, 4)
-		updateMachines(machines, sourceFaults["slow"])
-		time.Sleep(3 * time.Second)
-		resumedAt, staleCount := freezeMachines(machines, 5*time.Second), 0
-		for _, member := range machines {
-			arrivedAt := member.Read()
-			interval, hasTime := member.keeper.GetInterval()
-			if hasTime && max(interval.Latest, member.keeper.QuerySource()(arrivedAt)) < resumedAt {
-				staleCount++
+// findStaleVotes freezes machines, and returns an error if more than f votes after delay then end before the resume.
+// A vote's latest is the maximum of trusted time and the result of QuerySource.
+func findStaleVotes(machines []*machine, delay time.Duration) error {
+	resumedAt := freezeMachines(machines, 5*time.Second)
+	time.Sleep(delay)
+	var group sync.WaitGroup
+	var staleCount atomic.Int64
+	for _, member := range machines {
+		group.Go(func() {
+			sourceLatest := member.keeper.QuerySource()(member.Read())
+			if interval, hasTime := member.keeper.GetInterval(); hasTime && max(interval.Latest, sourceLatest) < resumedAt {
+				staleCount.Add(1)
 			}
+		})
+	}
+	group.Wait()
+	if faultBound := machines[0].keeper.config.Roster.GetFaultBound(); staleCount.Load() > int64(faultBound) {
+		return fmt.Errorf("%d vote times end before the resume at %s, expected at most %d", staleCount.Load(), resumedAt, faultBound)
+	}
+	return nil
+}
+
+func TestCommonFreezeWithSlowSourcesGivesNoStaleVoteTimes(t *testing.T) {
+	for _, sourceDelay := range []time.Duration{2 * sampleTimeout, 4 * sampleTimeout} {
+		synctest.Test(t, func(t *testing.T) {
+			machines := startMachines(t, 4)
+			updateMachines(machines, func(member *machine) { member.sourceDelay = sourceDelay })
+			time.Sleep(3 * time.Second)
+			if err := findStaleVotes(machines, 0); err != nil {
+				t.Errorf("sources %s away: %v", sourceDelay, err)
+			}
+		})
+	}
+}
+
+// Depending on the delay, the lost queries are polls or on demand.
+func TestCommonFreezeWithLostQueriesGivesNoStaleVoteTimes(t *testing.T) {
+	for delay := time.Duration(0); delay < 2*defaultPollInterval; delay += defaultPollInterval / 4 {
+		synctest.Test(t, func(t *testing.T) {
+			machines := startMachines(t, 4)
+			lossCount := 1
+			if delay == 0 {
+				lossCount = 2
+			}
+			updateMachines(machines, func(member *machine) { member.lossCount = lossCount })
+			if err := findStaleVotes(machines, delay); err != nil {
+				t.Errorf("%s after the resume: %v", delay, err)
+			}
+		})
+	}
+}
+
+// The polls are 2 s apart, which no vote can await.
+func TestCommonFreezeWithRateLimitedSourcesGivesNoStaleVoteTimes(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		knownbug.ExpectFailure(t, "K80", findStaleVotes(startMachinesWithPollInterval(t, 4, limitedPollPeriod), 0))
+	})
+}
+
+// Until a round has shown otherwise, the lead may be a freeze.
+func TestSourceThatIsAheadDelaysVotesOnlyUntilItIsOutvoted(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		member := startMachines(t, 4)[0]
+		for range 2 {
+			member.updateState(func() { member.sourceOffset = time.Hour })
+			if latest := member.keeper.QuerySource()(member.Read()); latest < readBubbleTime().Add(time.Hour) {
+				t.Errorf("latest is %s at the jump, expected the source's time", latest)
+			}
+			time.Sleep(member.keeper.config.MaxRoundAge)
+			if latest := member.keeper.QuerySource()(member.Read()); latest != 0 {
+				t.Errorf("latest is %s after further rounds, expected 0", latest)
+			}
+			member.updateState(func() { member.sourceOffset = 0 })
+			time.Sleep(member.keeper.config.MaxRoundAge)
 		}
-		var violation error
-		if faultBound := machines[0].keeper.config.Roster.GetFaultBound(); staleCount > faultBound {
-			violation = fmt.Errorf("%d vote times end before the resume at %s, expected at most %d", staleCount, resumedAt, faultBound)
-		}
-		knownbug.ExpectFailure(t, "K80", violation)
 	})
 }

@@ -14,7 +14,7 @@ func TestEchoWaitsForASampleFromAfterItsBlock(t *testing.T) {
 		lead     time.Duration
 		isTimely bool
 	}{
-		"no sample": {-time.Hour, true}, "source within the stamp": {time.Millisecond, true}, "freeze": {5 * time.Second, false},
+		"no sample": {-time.Hour, true}, "source within the stamp": {time.Millisecond, true}, "freeze": {time.Second, false},
 	} {
 		t.Run(name, func(t *testing.T) {
 			node, root := startNode(t)
@@ -32,14 +32,23 @@ func TestEchoWaitsForASampleFromAfterItsBlock(t *testing.T) {
 			node.voter.Run()
 			vote := node.votes[0].Vote
 			roletest.RequireElements(t, "accepts, isTimely", []bool{vote.Accepts(0), vote.Interval.Latest <= stampEnd}, true, test.isTimely)
-			roletest.RequireEqual(t, "latest", vote.Interval.Latest, min(arrival.Time.Latest.Add(max(test.lead, 0)), stampEnd+1))
+			roletest.RequireEqual(t, "latest", vote.Interval.Latest, arrival.Time.Latest.Add(max(test.lead, 0)))
 		})
 	}
 }
 
-func TestVoteWithoutFreshLinksWaitsForNoSample(t *testing.T) {
-	node, root := startNode(t)
-	node.Member.Now.IsSourceResponsive = true
-	node.takeVote(wire.NewBlock(node.Roster, roletest.Relay, node.startRound(), buildConfirmationItems(root, root.Ready.Time)))
-	roletest.RequireEqual(t, "request", node.voter.TakeSampleRequest(), false)
+// A release time is at most the block's expiry, so no vote can state a later sample.
+func TestConfirmationCoversASampleOrIsWithheld(t *testing.T) {
+	for freezeLength, expectedCount := range map[time.Duration]int{time.Second: 1, 5 * time.Second: 0} {
+		node, root := startNode(t)
+		node.Member.Now.IsSourceResponsive = true
+		node.voter.HandleBlock(wire.NewBlock(node.Roster, roletest.Relay, node.startRound(), buildConfirmationItems(root, root.Ready.Time)))
+		sourceLatest := node.Member.Now.Time.Latest.Add(freezeLength)
+		node.voter.HandleSample(node.Member.Now.Counter, func(time.Duration) evidence.Time { return sourceLatest })
+		node.voter.Run()
+		roletest.RequireEqual(t, "vote count", len(node.votes), expectedCount)
+		for _, cast := range node.votes {
+			roletest.RequireEqual(t, "latest", cast.Vote.Interval.Latest, sourceLatest)
+		}
+	}
 }

@@ -94,7 +94,7 @@ func (v *Voter) HandleBlock(block *wire.Block) {
 			added.dueAt = max(added.dueAt, lock.Stamp.Latest)
 		}
 	}
-	if len(block.Proposed) > 0 && member.Now.IsSourceResponsive {
+	if member.Now.IsSourceResponsive {
 		added.awaitsSample, added.arrivedAt, v.needsSample = true, member.Now.Counter, true
 	}
 	v.limitPendingVotes(block.Header.Relay)
@@ -109,13 +109,11 @@ func (v *Voter) TakeSampleRequest() (needsSample bool) {
 }
 
 // HandleSample releases the votes on the blocks that had arrived by the counter value requestedAt. After a freeze of more
-// than f machines their trusted time is stale, and would certify a stamp that ends early. getLatest gives the source's bound, or 0.
+// than f machines their trusted time is stale, and would certify an early stamp or release. getLatest gives the source's bound, or 0.
 func (v *Voter) HandleSample(requestedAt time.Duration, getLatest func(counterValue time.Duration) evidence.Time) {
 	for _, pending := range v.pending {
 		if pending.awaitsSample && pending.arrivedAt <= requestedAt {
-			// It suffices that the vote is late for the stamp. So it still counts in the quorum if the source is far ahead.
-			stampEnd := pending.block.Round.Add(v.state.member.Roster.Limits.StampWindow)
-			pending.awaitsSample, pending.sourceLatest = false, min(getLatest(pending.arrivedAt), stampEnd.Add(1))
+			pending.awaitsSample, pending.sourceLatest = false, getLatest(pending.arrivedAt)
 		}
 	}
 }
@@ -153,7 +151,7 @@ func (v *Voter) Run() {
 		switch remaining := time.Duration(pending.dueAt - now.Time.Earliest); {
 		case !pending.isSynced || pending.awaitsSample:
 			return false
-		case !v.CanVote(pending.block.Round):
+		case !v.CanVote(pending.block.Round) || pending.sourceLatest >= pending.block.Round.Add(v.state.member.Roster.ComputeVotingTime()):
 		case remaining > 0:
 			// The lower bound of trusted time advances more slowly than the counter.
 			v.deadline = min(v.deadline, now.Counter+remaining+remaining/256+time.Microsecond)
