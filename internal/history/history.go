@@ -81,8 +81,8 @@ func (h *History) AddEpochs(adopted *evidence.RosterFile) (err error) {
 	next := &epochs{parts: slices.Clone(previous.parts), names: slices.Clone(previous.names), senders: maps.Clone(previous.senders)}
 	for files := adopted.ListEpochs(); len(next.parts) < len(files) && err == nil; {
 		file := files[len(next.parts)]
-		if len(next.parts) > 0 && !store.HasManifest(GetStoreOptions(h.options, h.owner, file)) {
-			next.parts[len(next.parts)-1].trustStoredChains()
+		if len(next.parts) > 0 {
+			next.parts[len(next.parts)-1].trustStoredChains(GetStoreOptions(h.options, h.owner, file))
 		}
 		err = h.openPart(next, file)
 	}

@@ -2,14 +2,18 @@ package history
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
+	"io/fs"
 	"maps"
+	"os"
 	"path/filepath"
 	"slices"
 
 	"github.com/go-json-experiment/json"
 
 	"github.com/hillcrest-clearing/quorate/evidence"
+	"github.com/hillcrest-clearing/quorate/internal/disk"
 	"github.com/hillcrest-clearing/quorate/internal/nodeerror"
 	"github.com/hillcrest-clearing/quorate/internal/store"
 	"github.com/hillcrest-clearing/quorate/internal/textfile"
@@ -27,9 +31,14 @@ var errUnproven = nodeerror.NewCaused(store.ErrDamaged, "retired keys can have s
 // FindDigestsFunc returns the digest at each of heights that it can prove. Both maps are keyed by member.
 type FindDigestsFunc func(heights map[int]uint64) map[int]evidence.Digest
 
-// trustStoredChains precedes the creation of the next epoch's store. The node has then delivered all links of p while that
-// was its current epoch, and must serve them without a peer.
-func (p *Part) trustStoredChains() {
+// trustStoredChains precedes the opening of the next epoch's store. If the node has not known the closing, it has delivered all
+// links of p while that was its current epoch, and must serve them without a peer. A store that has lost its files is not new.
+func (p *Part) trustStoredChains(next store.Options) {
+	_, directoryError := cmp.Or(next.FS, disk.OS).Stat(next.Directory)
+	_, listError := os.Stat(filepath.Join(p.Directory, unprovenChainsName))
+	if !errors.Is(directoryError, fs.ErrNotExist) || !errors.Is(listError, fs.ErrNotExist) {
+		return
+	}
 	p.unprovenChains.Store(&chainErrors{})
 	p.storeUnprovenChains()
 }

@@ -72,3 +72,27 @@ func TestShortChainIsRefusedUntilItsProofIsStored(t *testing.T) {
 	restart()
 	requireValue(f.GetRecord(0, 1))
 }
+
+func TestLossOfTheNextEpochsFilesProvesNoChain(t *testing.T) {
+	t.Parallel()
+	for pattern, hasList := range map[string]bool{"epoch-2/manifest-*": false, "epoch-2": true} {
+		t.Run(pattern, func(t *testing.T) {
+			t.Parallel()
+			f, restart := closeAboveShortChain(t)
+			directory := restart().Directory
+			if err := os.Remove(filepath.Join(directory, unprovenChainsName)); err != nil {
+				t.Fatal(err)
+			} else if hasList {
+				restart().ProveChains(func(map[int]uint64) map[int]evidence.Digest { return nil })
+			}
+			f.reopenOnDisk(t, t.TempDir(), f.epoch.File) // It closes the stores in directory.
+			for _, path := range requireValue(filepath.Glob(filepath.Join(directory, pattern))) {
+				if err := os.RemoveAll(path); err != nil {
+					t.Fatal(err)
+				}
+			}
+			restart()
+			f.checkReadsFail(t)
+		})
+	}
+}
