@@ -2,7 +2,10 @@ package disk
 
 import (
 	"errors"
+	"io/fs"
 	"os"
+	"syscall"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -42,6 +45,14 @@ func DropCachedPages(file File) {
 	if file.Fd() != InvalidFd {
 		_ = unix.Fadvise(int(file.Fd()), 0, 0, unix.FADV_DONTNEED) // It is only advice.
 	}
+}
+
+// GetChangeTime returns the ctime of info, or its modification time if it is not from the operating system.
+func GetChangeTime(info fs.FileInfo) time.Time {
+	if status, isKnown := info.Sys().(*syscall.Stat_t); isKnown {
+		return time.Unix(status.Ctim.Unix())
+	}
+	return info.ModTime()
 }
 
 // FreeBlocks makes size bytes of file from offset a hole. It does nothing on a file system without holes.

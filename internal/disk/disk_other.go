@@ -2,7 +2,12 @@
 
 package disk
 
-import "golang.org/x/sys/unix"
+import (
+	"io/fs"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
 
 const lockCommand = unix.F_SETLK
 
@@ -17,6 +22,9 @@ func SetDirectIO(File, bool) {}
 
 // DropCachedPages does nothing on this system.
 func DropCachedPages(File) {}
+
+// GetChangeTime returns the modification time on this system.
+func GetChangeTime(info fs.FileInfo) time.Time { return info.ModTime() }
 
 // FreeBlocks does nothing on this system.
 func FreeBlocks(File, int64, int64) error { return nil }

@@ -22,7 +22,7 @@ const (
 )
 
 // transientCauses are the causes of an ErrDamaged, other than an I/O error, that end without a repair of the link.
-var transientCauses = []error{periodfile.ErrMissing, errNoDirectory, errUnchecked, errIndexDamaged, fs.ErrClosed}
+var transientCauses = []error{periodfile.ErrMissing, periodfile.ErrChanging, errNoDirectory, errUnchecked, errIndexDamaged, fs.ErrClosed}
 
 // ClassifyRead returns the outcome of a read of a link or a period file of s that has returned err.
 // Every I/O error is ReadUnknown, since a volume that is offline returns EIO as a bad sector does.
