@@ -1,6 +1,7 @@
 package timekeeper
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
 	"fmt"
@@ -59,9 +60,11 @@ type freezeChecker struct {
 	// sample has the peers of the running check, which alone changes it.
 	sample *peerSample
 	// replies has each sampled member's first reply to nonce, which only the running check changes.
-	nonce      uint64
-	replies    map[int]evidence.Interval
+	nonce   uint64
+	replies map[int]evidence.Interval
+	// hasReplies is signaled for each reply that may confirm the time, and for the one that reaches paceCount.
 	hasReplies chan struct{}
+	paceCount  int
 
 	// Only the running check uses the fields below.
 	queryBudget ratelimit.Bucket
@@ -174,7 +177,7 @@ func (k *Keeper) queryPeers(flags uint64) (Answer, error) {
 	checker := &k.checker
 	checker.mutex.Lock()
 	silentCount := max(0, checker.wave.sentCount-len(checker.replies))
-	checker.wave = queryWave{spareCount: k.computeSpareCount(silentCount)}
+	checker.wave = queryWave{spareCount: k.computeSpareCount(silentCount), startedAt: k.config.Counter.Read()}
 	checker.sample.removeAllPeers()
 	clear(checker.replies)
 	checker.nonce = systemRandom{}.Uint64()&^(nonceFlagQuerySource|nonceFlagQueryOutsideSource) | flags
@@ -206,10 +209,14 @@ func (k *Keeper) awaitConfirmation() (Answer, error) {
 			answer.Interval = evidence.Interval{Earliest: earliest, Latest: latest}
 			return answer, nil
 		}
-		if now >= queryAt {
-			if wave.hasEnded {
+		extendAt := k.computeExtensionTime(now)
+		if now >= min(queryAt, extendAt) {
+			if now >= extendAt {
+				k.extendWave(now)
+				queryAt = now
+			} else if wave.hasEnded {
 				// A message can be lost, and a peer without trusted time does not reply.
-				*wave = queryWave{spareCount: k.computeSpareCount(wave.spareCount)}
+				*wave = queryWave{spareCount: k.computeSpareCount(wave.spareCount), startedAt: now}
 			}
 			if k.sendTimeQueries(wave, now); !wave.hasEnded {
 				continue
@@ -217,10 +224,11 @@ func (k *Keeper) awaitConfirmation() (Answer, error) {
 				break
 			}
 			queryAt = now + max(k.config.MaxRoundAge/16, k.checker.queryBudget.GetDelay(now, queryBurst))
+			continue
 		}
 		select {
 		case <-k.checker.hasReplies:
-		case <-time.After(min(excess, queryAt-now)):
+		case <-time.After(min(excess, queryAt-now, extendAt-now)):
 		}
 	}
 	return Answer{}, errUnconfirmed
@@ -230,6 +238,34 @@ func (k *Keeper) awaitConfirmation() (Answer, error) {
 type queryWave struct {
 	spareCount, visitedCount, sentCount int
 	hasEnded                            bool
+	// startedAt is when the wave began or was last extended. extendAt is the result of computeExtensionTime, or 0.
+	startedAt, extendAt time.Duration
+}
+
+// computeExtensionTime returns when the wave queries further peers, or evidence.MaxCounter if that is not known yet. An answer
+// spans the instants of its replies, so a timeout for faulty peers would widen it. The first two fifths of the replies
+// set the pace instead: a sample almost always has that many honest peers, and faulty ones can only hasten them.
+func (k *Keeper) computeExtensionTime(now time.Duration) time.Duration {
+	const paceFactor = 3
+	checker, wave := &k.checker, &k.checker.wave
+	if !wave.hasEnded || wave.spareCount > k.config.Roster.GetFaultBound() || wave.visitedCount == len(checker.sample.peers) {
+		return evidence.MaxCounter
+	}
+	checker.mutex.Lock()
+	defer checker.mutex.Unlock()
+	if checker.paceCount = (2*wave.sentCount + 4) / 5; wave.extendAt == 0 && len(checker.replies) >= checker.paceCount {
+		wave.extendAt = wave.startedAt + paceFactor*(now-wave.startedAt)
+	}
+	return cmp.Or(wave.extendAt, evidence.MaxCounter)
+}
+
+// extendWave allows for the peers that have not replied, or whose replies do not confirm the time.
+func (k *Keeper) extendWave(now time.Duration) {
+	checker, wave := &k.checker, &k.checker.wave
+	checker.mutex.Lock()
+	defer checker.mutex.Unlock()
+	wave.spareCount = k.computeSpareCount(max(wave.spareCount, wave.sentCount-len(checker.replies)))
+	wave.hasEnded, wave.startedAt, wave.extendAt = false, now, 0
 }
 
 // computeSpareCount returns the spareCount of a wave after one in which silentCount peers did not reply.
@@ -346,7 +382,7 @@ func (k *Keeper) recordTimeReply(peer int, nonce uint64, interval evidence.Inter
 	if _, hasReplied := checker.replies[peer]; checker.nonce != nonce || hasReplied || !checker.sample.isSampled[peer] {
 		return
 	}
-	if checker.replies[peer] = interval; len(checker.replies) > checker.sample.faultBound {
+	if checker.replies[peer] = interval; len(checker.replies) > checker.sample.faultBound || len(checker.replies) == checker.paceCount {
 		wait.SendSignal(checker.hasReplies)
 	}
 }

@@ -104,3 +104,26 @@ func TestFaultyMembersOutsideTheSampleConfirmNothing(t *testing.T) {
 		}
 	})
 }
+
+// No earlier check has shown the faults, as with members that are faulty only at times.
+func TestFaultyThirdDelaysNoCheckOfALargeGroupByATimeout(t *testing.T) {
+	const maxDuration = 20 * messageDelay
+	for name, faultyReply := range map[string]*evidence.Interval{"silent": nil, "wide": {Latest: evidence.MaxReadingTime}} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				keeper := startSamplingMember(t, startMachines(t, 4)[0], func(keeper *Keeper, peer int, nonce uint64) {
+					if now := readBubbleTime(); peer > 333 {
+						keeper.recordTimeReply(peer, nonce, evidence.Interval{Earliest: now, Latest: now})
+					} else if faultyReply != nil {
+						keeper.recordTimeReply(peer, nonce, *faultyReply)
+					}
+				})
+				startedAt := time.Now()
+				answer, err := keeper.ConfirmTime(t.Context())
+				if duration, width := time.Since(startedAt), answer.Interval.GetWidth(); err != nil || max(duration, width) > maxDuration {
+					t.Errorf("duration %s, width %s, error %v, expected at most %s for both", duration, width, err, maxDuration)
+				}
+			})
+		})
+	}
+}
