@@ -71,7 +71,8 @@ func (n *Node) recordTimerDelay(delay, now time.Duration) {
 	// With these bounds, one pause of the process makes no host of a small group busy.
 	sample, weight := min(delay, tickInterval/2), min(float64(tickInterval)/float64(delaySmoothingTime), 0.5)
 	n.load.timerDelay += time.Duration(weight * float64(sample-n.load.timerDelay))
-	if !n.isSmallGroup() && 2*n.getOwnProcessorTime() > n.timing.staggerSlot {
+	// A busy host is slow to replace a relay, so the delays must be long beside the lifetime of a round, whatever the group's size.
+	if !n.isSmallGroup() && 2*n.getOwnProcessorTime() > max(n.timing.staggerSlot, n.timing.tickInterval*3/5) {
 		n.load.busyUntil = now + busyPeriod
 	}
 	if n.trusted.round == nil && (wasBusy || n.isBusy()) {

@@ -30,6 +30,9 @@ type member struct {
 	previousSession *session
 	// unmatchedCertificate is not verified. It has overtaken its bundle, which a forwarder delayed.
 	unmatchedCertificate *CertificateMessage
+	// owesNonce is true from this node's request until the member's next nonce, however late that is.
+	// isSilent is true if it has lasted until a further request. No attempt that has enough nonces waits for such a member.
+	owesNonce, isSilent bool
 	// usedSlot is the last slot for which this node has given the member's round priority. See takeDesignatedSlot.
 	usedSlot   uint64
 	assessment assessment
@@ -69,10 +72,8 @@ type Node struct {
 	omission                             omission
 
 	pingTargets, inventoryTargets rotation
-	// unansweredCount is the number of PingMessages since the last tick, less their answers.
-	unansweredCount int
-	quorumRoundTrip time.Duration
-	nextTickAt      time.Duration
+	quorumRoundTrip               time.Duration
+	nextTickAt                    time.Duration
 
 	counters Counters
 	outbox   []Outgoing
@@ -101,7 +102,7 @@ func (n *Node) HandleReachability(peer int, isReachable bool, now time.Duration)
 	if peer == n.config.Self || n.members[peer].isReachable == isReachable {
 		return
 	}
-	n.members[peer].isReachable = isReachable
+	n.members[peer].isReachable, n.members[peer].owesNonce, n.members[peer].isSilent = isReachable, false, false
 	if isReachable {
 		if n.reachableCount++; n.reachableCount == n.config.Roster.GetAgreementSize() {
 			n.restartSchedule(now)

@@ -9,8 +9,11 @@ import (
 // An opener's wait for stragglers' nonces widens every reading of the round by its length. Too short a wait can omit
 // the honest members that the round needs, and too long a wait can take their readings beyond MaxReadingWidth.
 
-// recordOmission follows a failed attempt. It lengthens the next wait, unless more than f sources explain the failure.
+// recordOmission follows a failed attempt. It lengthens the next wait, unless more than f members explain the failure.
 func (n *Node) recordOmission() {
+	if n.attempt.phase == phaseNonces {
+		return
+	}
 	invalidCount := 0
 	for index := range n.attempt.readings {
 		if n.attempt.readings[index].State != evidence.SourceValid {

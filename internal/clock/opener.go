@@ -56,6 +56,10 @@ func (n *Node) openRound(now time.Duration) {
 	n.counters.OpenedRounds++
 	n.attempt = &attempt{id: n.config.Random.Uint64(), waitsForAll: n.schedule.takeFullWait(), isAwaited: make([]bool, len(n.members))}
 	n.startPhase(n.attempt, phaseNonces, now)
+	for peer := range n.members {
+		member := &n.members[peer]
+		member.isSilent, member.owesNonce = member.owesNonce, member.isReachable
+	}
 	n.broadcastMessage(&OpenMessage{AttemptID: n.attempt.id})
 }
 
@@ -75,6 +79,7 @@ func (a *attempt) admitResponse(peer int) bool {
 }
 
 func (n *Node) handleNonce(peer int, nonce *NonceMessage, now time.Duration) {
+	n.members[peer].owesNonce, n.members[peer].isSilent = false, false
 	attempt := n.attempt
 	if attempt == nil || attempt.id != nonce.AttemptID || attempt.phase != phaseNonces || !attempt.admitResponse(peer) {
 		return
@@ -162,9 +167,9 @@ func (n *Node) limitStragglerWait(now time.Duration) {
 }
 
 // awaitsReachableMember reports whether a reachable member has not responded in this phase.
-func (n *Node) awaitsReachableMember() bool {
+func (n *Node) awaitsReachableMember(includesSilent bool) bool {
 	for peer, isAwaited := range n.attempt.isAwaited {
-		if isAwaited && n.members[peer].isReachable {
+		if isAwaited && n.members[peer].isReachable && (includesSilent || !n.members[peer].isSilent) {
 			return true
 		}
 	}
@@ -177,9 +182,10 @@ func (n *Node) advanceNonces(now time.Duration) {
 	if !attempt.hasEnough && count >= agreementSize && (attempt.waitsForAll || attempt.usableCount >= agreementSize) {
 		n.limitStragglerWait(now)
 	}
-	if attempt.hasOmittedMembers = n.awaitsReachableMember(); attempt.hasOmittedMembers && now < attempt.deadline {
+	if n.awaitsReachableMember(!attempt.hasEnough) && now < attempt.deadline {
 		return
 	}
+	attempt.hasOmittedMembers = n.awaitsReachableMember(true)
 	if attempt.hasEnough {
 		attempt.nonceWait = now - attempt.enoughAt
 	}

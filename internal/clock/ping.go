@@ -10,6 +10,9 @@ import (
 // maxAnchorJitter covers the ordinary difference between a member's consecutive anchors. Within it, both narrow the time.
 const maxAnchorJitter = time.Millisecond
 
+// catchUpFactor multiplies the rate of a large group's pings while lacksEstimates. It then pings each peer once in MaxRoundAge.
+const catchUpFactor = 3
+
 // PongObserver exchanges delays with the peers for the operator's diagnosis. They do not affect the time.
 type PongObserver interface {
 	GetHostDelay() time.Duration
@@ -42,13 +45,13 @@ type peerClock struct {
 // sendPings pings the next peers in the rotation that no ping in either direction has measured lately.
 func (n *Node) sendPings(now time.Duration) {
 	count := 1
+	minAge := min(time.Duration(n.timing.pingCycle)*n.timing.tickInterval, n.config.MaxRoundAge) - n.timing.tickInterval/2
 	if n.needsNarrowing(now) {
 		count = (n.reachableCount - 1 + n.timing.pingCycle - 1) / n.timing.pingCycle
-		// Silent peers must not use up the pings that narrow the time.
-		count += min(max(n.unansweredCount, 0), count)
+		if !n.isSmallGroup() && n.lacksEstimates(now) {
+			count, minAge = catchUpFactor*count, min(minAge, n.config.MaxRoundAge/2)
+		}
 	}
-	n.unansweredCount = 0
-	minAge := min(time.Duration(n.timing.pingCycle)*n.timing.tickInterval, n.config.MaxRoundAge) - n.timing.tickInterval/2
 	for visitedCount := 1; count > 0 && visitedCount < n.reachableCount; visitedCount++ {
 		if peer, _ := n.pingTargets.takeNext(n.members); now-n.members[peer].clock.pingedAt > minAge {
 			n.sendNextPing(peer, now)
@@ -59,11 +62,38 @@ func (n *Node) sendPings(now time.Duration) {
 
 // needsNarrowing is false if pings with packets of their own would gain too little, or would delay the rounds.
 func (n *Node) needsNarrowing(now time.Duration) bool {
-	// The oldest pongs give four times their drift allowance as width. Pings are worth their packets if the rounds are four times as wide.
-	rounds, hasRounds := n.trusted.rounds.computeIntersection(now, now, n.config.Drift)
-	isWide := hasRounds && rounds.Project(now, n.config.Drift).GetWidth() > 16*n.config.Drift.computeError(n.timing.pongLifetime)
-	// The duration of rounds does not count: an opener that waits for silent members would stop the pings of the whole group.
-	return n.isSmallGroup() || isWide && n.getOwnProcessorTime() < n.timing.tickInterval/2
+	if n.isSmallGroup() {
+		return true
+	}
+	// Pongs take some ticks to collect, and faulty members decide how wide the next round is.
+	// So only rounds that outlast those ticks count.
+	rounds, hasRounds := n.trusted.rounds.computeIntersection(now+n.timing.takeoverAge-n.timing.tickInterval, now, n.config.Drift)
+	isWide := !hasRounds || rounds.Project(now, n.config.Drift).GetWidth() > n.getNarrowWidth()
+	// The duration of rounds and of their votes does not count: faulty members could stop the pings with it.
+	canAfford := roundWorkFactor*max(n.load.verifyTime, n.load.timerDelay) < n.timing.tickInterval/2
+	return isWide && canAfford && !n.isRoundOlder(n.timing.roundLifetime, now)
+}
+
+// getNarrowWidth returns the width of rounds up to which a large group does not narrow them. The oldest
+// pongs give four times their drift allowance as width. Pings are worth their packets if the rounds are four times as wide.
+func (n *Node) getNarrowWidth() time.Duration {
+	return 16 * n.config.Drift.computeError(n.timing.pongLifetime)
+}
+
+// lacksEstimates reports whether few more than f peers will still narrow the time after a roundInterval.
+// It counts results, so faulty peers gain nothing from omitting, delaying or falsifying pongs and anchors.
+func (n *Node) lacksEstimates(now time.Duration) bool {
+	maxWidth := max(n.getNarrowWidth(), n.trusted.served.newestRound.Project(now, n.config.Drift).GetWidth()/2)
+	count := 0
+	for index := range n.members {
+		clock := &n.members[index].clock
+		estimate, hasEstimate := clock.estimates.computeIntersection(now, now, n.config.Drift)
+		if hasEstimate && estimate.Project(now, n.config.Drift).GetWidth() <= maxWidth &&
+			now+n.timing.roundInterval <= clock.pong.Ping.Counter+n.timing.pongLifetime {
+			count++
+		}
+	}
+	return count <= n.config.Roster.GetFaultBound()*9/8
 }
 
 // PingPeer sends peer its next ping early, so that it can share the periodic packet. A large group has none.
@@ -85,7 +115,6 @@ func (n *Node) sendNextPing(peer int, now time.Duration) {
 func (n *Node) sendPing(peer int, now time.Duration) {
 	clock := &n.members[peer].clock
 	clock.pingedAt, clock.awaitsPong = now, true
-	n.unansweredCount++
 	n.sendMessage(peer, &PingMessage{CounterID: n.counterID, Counter: now})
 }
 
@@ -114,7 +143,6 @@ func (n *Node) handlePing(peer int, ping *PingMessage, now time.Duration) {
 func (n *Node) handlePong(peer int, pong *PongMessage, now time.Duration) {
 	clock := &n.members[peer].clock
 	if clock.ping, clock.pingAt = &pong.NextPing, now; clock.awaitsPong {
-		n.unansweredCount--
 		n.sendPong(peer, now)
 	}
 	if pong.Ping.CounterID != n.counterID || pong.Ping.Counter > now {
