@@ -74,6 +74,7 @@ func (b *builder) checkLimits() {
 	}{
 		{"max_p99", p99, expect.MaxP99},
 		{"max_stall", b.Load.LongestStall, expect.MaxStall},
+		{"max_time_width", b.TimeWidth.P99, expect.MaxTimeWidth},
 		{"catch_up_within", b.CatchUp.Max, expect.CatchUpWithin},
 	} {
 		if limit.limit.Duration > 0 && limit.measured > load.Latency(limit.limit.Duration) {

@@ -107,6 +107,12 @@ func TestBuild(t *testing.T) {
 		}, full, report.Expectation},
 		{"max_p99", func(f fixture) { f.plan.Expect.MaxP99.Duration = 39 * millisecond }, full, report.Expectation},
 		{"max_stall", func(f fixture) { f.plan.Expect.MaxStall.Duration = 39 * millisecond }, full, report.Expectation},
+		{"max_time_width", func(f fixture) {
+			f.plan.Expect.MaxTimeWidth.Duration = millisecond
+			f.run.TimeAnswers = []history.TimeAnswer{{
+				Exchange: history.Exchange{StatusCode: http.StatusOK}, Interval: evidence.Interval{Latest: evidence.Time(2 * millisecond)},
+			}}
+		}, full, report.Expectation},
 		{"catch_up_within", func(f fixture) {
 			f.plan.Expect.CatchUpWithin.Duration = time.Second
 			f.addCondition(1, history.Recovering, 0, 2*time.Second)

@@ -86,6 +86,8 @@ type Expectations struct {
 	MaxStall      Duration `toml:"max_stall"`
 	// MaxP99From, unless it is 0, applies MaxP99 to each second from then on, and not to the whole load.
 	MaxP99From Duration `toml:"max_p99_from"`
+	// MaxTimeWidth applies to the p99 width of the answers of /v1/time.
+	MaxTimeWidth Duration `toml:"max_time_width"`
 	// MaxBacklogGrowth is in bulletins a second.
 	MaxBacklogGrowth float64 `toml:"max_backlog_growth,omitempty"`
 	MaxRSSMiB        int64   `toml:"max_rss_mib,omitempty"`
