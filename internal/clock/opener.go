@@ -182,7 +182,8 @@ func (n *Node) advanceNonces(now time.Duration) {
 	if !attempt.hasEnough && count >= agreementSize && (attempt.waitsForAll || attempt.usableCount >= agreementSize) {
 		n.limitStragglerWait(now)
 	}
-	if n.awaitsReachableMember(!attempt.hasEnough) && now < attempt.deadline {
+	// On slow links a nonce can be in a queue for longer than the interval between two attempts.
+	if n.awaitsReachableMember(!attempt.hasEnough || n.getTransferTime() > 0) && now < attempt.deadline {
 		return
 	}
 	attempt.hasOmittedMembers = n.awaitsReachableMember(true)
