@@ -22,6 +22,8 @@ type Epoch struct {
 	SendQuery func(peer int, query []byte) bool
 	// RequiresTrace is true if only predecessor digests prove a link, and f+1 peers that have stored it do not.
 	RequiresTrace bool
+	// TrustedPeers has the peers each of which counts as f+1 that have stored a link.
+	TrustedPeers []int
 
 	// traces is keyed by sender, and belongs to the search in progress.
 	traces map[int]trace

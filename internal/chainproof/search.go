@@ -2,6 +2,7 @@ package chainproof
 
 import (
 	"context"
+	"slices"
 	"sync/atomic"
 
 	"github.com/hillcrest-clearing/quorate/evidence"
@@ -193,7 +194,7 @@ func (s *search) addReply(received reply) (hasAdvanced bool) {
 		case entry.Height == open.height && !open.hasAnswered[received.peer]:
 			open.hasAnswered[received.peer] = true
 			open.holders[entry.Digest] = append(open.holders[entry.Digest], received.peer)
-			if len(open.holders[entry.Digest]) > s.faultBound && !s.RequiresTrace {
+			if (len(open.holders[entry.Digest]) > s.faultBound || slices.Contains(s.TrustedPeers, received.peer)) && !s.RequiresTrace {
 				if s.lastWitnesses, s.digests[entry.Sender] = open.holders[entry.Digest], entry.Digest; !open.hasVoucher {
 					proven.addDigest(evidence.Position{Height: open.height, Digest: entry.Digest}, open.height)
 				}

@@ -158,9 +158,11 @@ func (n *Node) CheckPeerNames() error {
 			return fmt.Errorf("peer_address is %q, but the roster has no member %q", override, name)
 		}
 	}
-	for _, name := range n.RestoreWithout {
-		if !n.isKnownMember(name) {
-			return n.newUnknownMemberError("restore_without", name)
+	for setting, names := range map[string][]string{"restore_without": n.RestoreWithout, "restore_trusted": n.RestoreTrusted} {
+		for _, name := range names {
+			if !n.isKnownMember(name) {
+				return n.newUnknownMemberError(setting, name)
+			}
 		}
 	}
 	return nil

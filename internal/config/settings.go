@@ -35,6 +35,8 @@ type Settings struct {
 	FetchesHistory bool
 	// RestoreWithout has the names of the members for whose backups a restored group does not wait.
 	RestoreWithout []string
+	// RestoreTrusted has those whose backups count without a proof, although retired keys can sign their links.
+	RestoreTrusted []string
 
 	// Follow has URL=TOKEN_FILE items, and is empty for a member's node. StandbyFor is empty or a member's name.
 	Follow                   []string
@@ -96,6 +98,8 @@ func (s *Settings) bindNodeFlags(flags *pflag.FlagSet) {
 	flags.BoolVar(&s.FetchesHistory, "fetch-history", true, "after a start from a checkpoint, fetch the older bulletins in the background")
 	flags.StringArrayVar(&s.RestoreWithout, "restore-without", nil,
 		"after the loss of most disks, do not wait for the backup of `MEMBER`: what only it has is lost (repeatable)")
+	flags.StringArrayVar(&s.RestoreTrusted, "restore-trusted", nil,
+		"in a restore, take links that retired keys can sign from the backup of `MEMBER` alone (repeatable)")
 	flags.String("restore-from", "", "ignored: a restored group passes a gap between its backups without naming a `MEMBER`")
 
 	flags.StringArrayVar(&s.Follow, "follow", nil, "`URL=TOKEN_FILE`: run without a key, as a follower of that node (repeatable)")

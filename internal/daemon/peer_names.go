@@ -24,7 +24,7 @@ func AdmitPeerNames(settings *config.Node) error {
 	if unknownError == nil || settings.IsFollower() || hasUnknownEpoch(settings) {
 		return nil
 	}
-	names := slices.Concat(settings.PeerOverrides, settings.RestoreWithout)
+	names := slices.Concat(settings.PeerOverrides, settings.RestoreWithout, settings.RestoreTrusted)
 	directory, overrides := settings.DataDirectory, strings.Join(names, "\n")
 	path := filepath.Join(directory, acceptedOverridesName)
 	if _, err := os.Stat(filepath.Join(directory, superblock.FileName)); err != nil {

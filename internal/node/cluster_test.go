@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"log/slog"
@@ -42,6 +43,8 @@ type host struct {
 	settings *config.Node
 	disk     vfs.FS
 	stop     func()
+	// logHandler is nil, or receives the log from the next start on.
+	logHandler slog.Handler
 
 	isDiskBroken atomic.Bool
 	// isDiskStalled blocks every write.
@@ -127,7 +130,7 @@ func (c *cluster) runUntilStopped(run func(context.Context) error) (stop func())
 func (c *cluster) startNode(h *host) {
 	c.t.Helper()
 	service, err := Open(h.settings, Environment{
-		Counter: counter.NewRaw(), Logger: slog.New(slog.DiscardHandler),
+		Counter: counter.NewRaw(), Logger: slog.New(cmp.Or(h.logHandler, slog.DiscardHandler)),
 		FS: disktest.Adapt(errorfs.Wrap(h.disk, errorfs.InjectorFunc(h.injectDiskError))), WrapNetwork: h.wrapNetwork,
 	})
 	c.requireNoError(err)

@@ -2,13 +2,16 @@ package node
 
 import (
 	"context"
+	"errors"
 	"maps"
 	"math/rand/v2"
 	"slices"
 	"sync"
 
 	"github.com/hillcrest-clearing/quorate/evidence"
+	"github.com/hillcrest-clearing/quorate/internal/chainproof"
 	"github.com/hillcrest-clearing/quorate/internal/epoch"
+	"github.com/hillcrest-clearing/quorate/internal/history"
 	"github.com/hillcrest-clearing/quorate/internal/wait"
 	"github.com/hillcrest-clearing/quorate/internal/wire"
 )
@@ -22,7 +25,13 @@ type lossBoundFetcher struct {
 	bounds map[epoch.LinkID]epoch.LinkBounds
 	// requests maps a link to the peers that claim to have it.
 	requests map[epoch.LinkID][]int
+
+	// proofEpochs belongs to runFetches. Its traces are apart from the backfiller's, since restore_trusted holds only for bounds.
+	proofEpochs map[*history.Part]*chainproof.Epoch
 }
+
+// errUnprovenBound reports a link that retired keys can sign, and that has neither a trace, f+1 holders nor one in restore_trusted.
+var errUnprovenBound = errors.New("the link next to a loss is unproven")
 
 func newLossBoundFetcher(node *Node) *lossBoundFetcher {
 	return &lossBoundFetcher{
@@ -45,19 +54,30 @@ func (f *lossBoundFetcher) findLinkBounds(id epoch.LinkID, holders []int) (_ epo
 
 // runFetches discards all requests after a failure, so that a faulty peer cannot accumulate them. Each ballot repeats the current ones.
 func (f *lossBoundFetcher) runFetches(ctx context.Context) {
-	var loggedHolders []int
+	f.proofEpochs = newProofEpochs(f.node.history.ListParts(), f.node.backfiller.sendProofQuery)
+	for _, each := range f.proofEpochs {
+		each.TrustedPeers = f.node.findMembers(f.node.settings.RestoreTrusted)
+	}
+	var loggedHolders, loggedUnproven []int
 	for _, ok := wait.ForValue(ctx, f.workSignal); ok; _, ok = wait.ForValue(ctx, f.workSignal) {
 		f.mutex.Lock()
 		requests := maps.Clone(f.requests)
 		f.mutex.Unlock()
+		var unproven []int
 		for id, holders := range requests {
-			if f.fetchBounds(ctx, id, holders) != nil {
+			if err := f.fetchBounds(ctx, id, holders); errors.Is(err, errUnprovenBound) {
+				unproven = append(unproven, holders...)
+			} else if err != nil {
 				if ctx.Err() == nil {
 					f.node.logChangedMembers(&loggedHolders, holders, "members claim links that they have not supplied yet: "+
 						"if the recovery does not end, name them in restore_without")
 				}
 				break
 			}
+		}
+		if slices.Sort(unproven); ctx.Err() == nil {
+			f.node.logChangedMembers(&loggedUnproven, slices.Compact(unproven), "only these members have links that retired keys "+
+				"can sign: name each in restore_trusted if its backup is genuine, or else in restore_without")
 		}
 		f.mutex.Lock()
 		clear(f.requests)
@@ -78,6 +98,13 @@ func (f *lossBoundFetcher) fetchBounds(ctx context.Context, id epoch.LinkID, hol
 		return err
 	}
 	link := links[slices.IndexFunc(links, isRequested)]
+	// The recovery names the link below a loss as a head, which proves its whole chain.
+	if f.node.pinLogs[id.Epoch].RequiresProofs() {
+		digests := f.node.backfiller.prover.FindDigests(ctx, f.proofEpochs[part], map[int]uint64{id.Sender: id.Height})
+		if digests[id.Sender] != link.Ready.Digest {
+			return errUnprovenBound
+		}
+	}
 	bounds := epoch.LinkBounds{Position: link.GetHead().Position, PreviousSequence: link.GetHead().LastSequence}
 	if batch := link.GetBatch(); batch != nil {
 		bounds.PreviousSequence = batch.FirstSequence - 1

@@ -6,8 +6,11 @@ import (
 )
 
 // listSkippedPeers returns the members of restore_without.
-func (n *Node) listSkippedPeers() (peers []int) {
-	for _, name := range n.settings.RestoreWithout {
+func (n *Node) listSkippedPeers() []int { return n.findMembers(n.settings.RestoreWithout) }
+
+// findMembers omits the names that the current roster lacks.
+func (n *Node) findMembers(names []string) (peers []int) {
+	for _, name := range names {
 		if peer, isMember := n.roster.FindMember(name); isMember {
 			peers = append(peers, peer)
 		}
