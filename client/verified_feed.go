@@ -201,7 +201,7 @@ func (f *verifiedFeed) followNode(ctx context.Context) error {
 		}
 		f.confirmCoverage(ctx, f.attested)
 	}
-	f.timeoutShifts[f.nodes.index] = 0
+	clear(f.timeoutShifts) // Otherwise a stalling node would delay each later failover by its longest timeout.
 	return f.streamLinks(ctx)
 }
 

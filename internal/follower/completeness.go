@@ -84,6 +84,6 @@ func (f *Follower) collectAttestation(nonce attestation.Nonce) (*attestation.Att
 	if err != nil {
 		return nil, err
 	}
-	f.freshness.updateState(&attested{Checkpoint: signed.Checkpoint, part: part, requestedAt: requestedAt})
+	f.freshness.updateState(&attested{Checkpoint: signed.Checkpoint, part: part, requestedAt: requestedAt, batchCount: len(signed.Batches)})
 	return signed, nil
 }

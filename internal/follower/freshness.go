@@ -18,6 +18,7 @@ type attested struct {
 	*evidence.Checkpoint
 	part        *history.Part
 	requestedAt time.Duration
+	batchCount  int
 }
 
 // isCovered reports whether the store has every link of a, and no other link at those heights.

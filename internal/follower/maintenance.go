@@ -48,17 +48,7 @@ func (f *Follower) runCheckpointCopies(ctx context.Context) {
 // maintainStore repairs damage, fetches the links that a start has skipped, and moves closed periods to archive_dir.
 func (f *Follower) maintainStore(ctx context.Context, part *history.Part) error {
 	fetch := func(_ context.Context, heights []uint64) ([]evidence.Delivery, error) {
-		current := f.session.Load()
-		if current == nil {
-			return nil, nodeerror.ErrCatchingUp
-		}
-		timeout, cancel := context.WithTimeout(current.ctx, backgroundFetchTimeout)
-		defer cancel()
-		links, err := current.FetchLinks(timeout, part.File.Roster, heights)
-		if err != nil && !errors.Is(err, chainproof.ErrTraceUnfinished) {
-			current.end(err) // Another upstream may have them.
-		}
-		return links, err
+		return f.fetchEarlierLinks(part, heights)
 	}
 	if err := part.Store.CheckFiles(); err != nil {
 		if current := f.session.Load(); current != nil {
@@ -79,6 +69,25 @@ func (f *Follower) maintainStore(ctx context.Context, part *history.Part) error 
 		err = errors.Join(err, ctx.Err())
 	}
 	return err
+}
+
+// fetchEarlierLinks ends the session unless its upstream supplies the link above one of heights.
+func (f *Follower) fetchEarlierLinks(part *history.Part, heights []uint64) ([]evidence.Delivery, error) {
+	current := f.session.Load()
+	if current == nil {
+		return nil, nodeerror.ErrCatchingUp
+	}
+	timeout, cancel := context.WithTimeout(current.ctx, backgroundFetchTimeout)
+	defer cancel()
+	links, err := current.FetchLinks(timeout, part.File.Roster, heights)
+	isNext := func(link evidence.Delivery) bool { return link.Ready.Height-1 == heights[link.Ready.Sender] }
+	if err == nil && !slices.ContainsFunc(links, isNext) {
+		links, err = nil, errors.New("the upstream has supplied other links than the requested ones")
+	}
+	if err != nil && !errors.Is(err, chainproof.ErrTraceUnfinished) {
+		current.end(err) // Another upstream may have them.
+	}
+	return links, err
 }
 
 func repairLinks(ctx context.Context, part *history.Part, fetch store.FetchFunc) error {

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -24,7 +25,13 @@ type upstreamState struct {
 	lastError atomic.Pointer[string]
 	// timeoutShift doubles the timeout for an upstream that is too slow to complete one fetch in it. It belongs to runSessions.
 	timeoutShift int
+	// batchCount is that of its last covered attestation, or 0. It belongs to runSessions.
+	batchCount int
 }
+
+// Each follower adds a batch to an attestation, and readers limit their number. Above maxPreferredBatchCount, a follower therefore
+// prefers the upstream with the fewest: a faulty one can add so many that no reader of this follower accepts the result.
+const maxPreferredBatchCount = 8
 
 // session is the use of one upstream. All its requests end with ctx.
 type session struct {
@@ -119,8 +126,15 @@ func (f *Follower) watchSession(current *session, refusal *atomic.Pointer[error]
 			if lastAt == startedAt {
 				f.logger.Info("the follower is live", "upstream", target.URL)
 			}
-			lastAt, target.timeoutShift = state.covered.requestedAt, 0
+			lastAt, target.batchCount = state.covered.requestedAt, state.covered.batchCount
 			target.lastError.Store(nil)
+			for _, each := range f.upstreams {
+				each.timeoutShift = 0 // Otherwise a stalling upstream would delay each later failover by its longest timeout.
+			}
+			hasFewerBatches := func(other *upstreamState) bool { return other.batchCount < target.batchCount }
+			if target.batchCount > maxPreferredBatchCount && slices.ContainsFunc(f.upstreams, hasFewerBatches) {
+				return fmt.Errorf("the upstream's attestation has passed %d nodes, and another upstream may be nearer", target.batchCount)
+			}
 		}
 		remaining := lastAt + broadcast.ComputeMaxLag(f.GetRoster())<<target.timeoutShift - f.freshness.counter.Read()
 		if remaining <= 0 {
