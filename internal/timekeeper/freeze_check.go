@@ -127,8 +127,9 @@ func (k *Keeper) runFreezeCheck(check, previous *freezeCheck) {
 	close(check.done)
 }
 
-// querySourceAndPeers confirms the time with the peers, in case this machine was frozen, and with a source, in case they were too.
-// That is this member's own, or those of the peers if it is silent, wide, in disagreement or on this host.
+// querySourceAndPeers confirms the time with the peers, in case this machine was frozen, and with sources, in case they were too.
+// This member cannot tell whether its source has frozen with it, so the peers whose source is not on their host take a sample too.
+// The others do if this member's is silent, slow, wide or in disagreement.
 func (k *Keeper) querySourceAndPeers() (Answer, error) {
 	hasFaultBound := k.config.Roster.GetFaultBound() > 0
 	request, isRequested := k.requestSample()
@@ -147,7 +148,7 @@ func (k *Keeper) querySourceAndPeers() (Answer, error) {
 		return k.awaitConfirmation()
 	}
 	var flags uint64
-	if k.config.IsSourceOnHost {
+	if hasFaultBound || k.config.IsSourceOnHost {
 		flags = nonceFlagQueryOutsideSource
 	}
 	answer, err := k.queryPeers(flags)

@@ -2,7 +2,6 @@ package timekeeper
 
 import (
 	"errors"
-	"fmt"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -85,12 +84,8 @@ func TestMemberWithFrozenRemoteSourceNoticesACommonFreeze(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		machines := startMachines(t, 4)
 		updateMachines(machines[:1], func(member *machine) { member.hasLocalSource = true })
-		resumedAt := freezeMachines(machines, 5*time.Second)
-		var violation error
-		if answer, err := machines[0].keeper.ConfirmTime(t.Context()); err == nil && answer.Interval.Latest < resumedAt {
-			violation = fmt.Errorf("interval is %v, expected a refusal or an end after %s", answer.Interval, resumedAt)
-		}
-		knownbug.ExpectFailure(t, "F558", violation)
+		freezeMachines(machines, 5*time.Second)
+		machines[0].requestTimeRepeatedly(t, time.Second)
 	})
 }
 
