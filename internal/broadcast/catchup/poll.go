@@ -47,7 +47,8 @@ type Poll struct {
 	resumedAt evidence.Time
 	// All peers are asked while completeThrough is below demandedThrough.
 	completeThrough, demandedThrough evidence.Time
-	demandRate                       ratelimit.Bucket
+	// A faulty peer is reached at once, and so is asked for each demand. The repetitions therefore have a rate of their own.
+	demandRate, repeatRate ratelimit.Bucket
 	// These are the indexes in order at which the next requests start. A faulty peer can be
 	// due at every tick, so a fixed start would let the first few take all requests.
 	nextDemandIndex, nextPeriodicIndex, nextRepeatIndex int
@@ -281,13 +282,13 @@ func (p *Poll) getRepeatDelay() time.Duration {
 	return max(getRepeatInterval(p.member.Roster), min(stepCount*p.member.Load.GetHostDelay(), ComputeMaxLag(p.member.Roster)/2))
 }
 
-// repeatRequests asks again the peers whose replies the disk has not reached for some time. It leaves demands half of their rate.
+// repeatRequests asks again the peers whose replies the disk has not reached for some time.
 func (p *Poll) repeatRequests() {
-	now, burst := p.member.Now.Counter, time.Duration(len(p.peers))*demandInterval
+	now, burst := p.member.Now.Counter, 2*time.Duration(len(p.peers))*demandInterval
 	for offset, firstIndex := 0, p.nextRepeatIndex; offset < len(p.order); offset++ {
 		index := (firstIndex + offset) % len(p.order)
 		if poll := &p.peers[p.order[index]]; poll.heights != nil && now >= poll.repeatAt {
-			if !p.demandRate.TryCharge(now, 2*demandInterval, burst) {
+			if !p.repeatRate.TryCharge(now, 2*demandInterval, burst) {
 				return
 			}
 			poll.repeatAt, p.nextRepeatIndex = now+p.getRepeatDelay(), index+1

@@ -7,7 +7,6 @@ import (
 
 	"github.com/hillcrest-clearing/quorate/evidence"
 	"github.com/hillcrest-clearing/quorate/internal/broadcast/roletest"
-	"github.com/hillcrest-clearing/quorate/internal/testkit/knownbug"
 	"github.com/hillcrest-clearing/quorate/internal/wire"
 )
 
@@ -55,5 +54,7 @@ func TestFalseRepliesDoNotStarveTheRepetitionsOfAPoll(t *testing.T) {
 	if err := searchDuringReplacedLocks(t, 0); err != nil {
 		t.Fatalf("without false replies: %v", err)
 	}
-	knownbug.ExpectFailure(t, "F503", searchDuringReplacedLocks(t, 10))
+	if err := searchDuringReplacedLocks(t, 10); err != nil {
+		t.Error(err)
+	}
 }
