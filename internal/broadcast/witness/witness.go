@@ -14,12 +14,14 @@ import (
 )
 
 const (
-	// A forwarded submission costs submissionTime, and byteTime for each byte, times the member count. All
-	// witnesses together thus send the relay at most 6,250 submissions or 31 MB a second, after a burst for each sender.
-	submissionTime, byteTime = 160 * time.Microsecond, 32 * time.Nanosecond
-	burstSubmissionCount     = 8
-	// Bulk data is forwarded only while the debts of all senders are below maxBulkDebt.
-	maxBulkDebt = time.Second
+	// A message to the relay costs its sender messageTime, signatureTime for each entry or self-proposal, and byteTime for each byte, times the
+	// member count. That is over six times what the relay charges this member, which thus spends under a third of its least share there.
+	messageTime, signatureTime, byteTime = 32 * time.Microsecond, 128 * time.Microsecond, 32 * time.Nanosecond
+	// burstEntryCount is the number of entries for which a sender may be in debt.
+	burstEntryCount = 8
+	// While the debts of all senders exceed maxBulkDebt, a submission has no bulk data and at most burstEntryCount
+	// entries. Above maxBurstDebt, a sender has no burst. The relay would pause a witness for the bursts of f senders.
+	maxBulkDebt, maxBurstDebt = time.Second, 4 * time.Second
 )
 
 // Chains is this member's view of all senders' chains.
@@ -96,7 +98,7 @@ func (w *Witness) HandleSubmit(sender int, entries []evidence.Entry) {
 	if relay == local.NoMember || relay == sender {
 		return
 	}
-	if entries = w.selectOutstanding(relay, sender, entries); len(entries) == 0 || !w.tryForward(relay, sender, entries) {
+	if entries = w.forwardEntries(relay, sender, w.selectOutstanding(relay, sender, entries)); len(entries) == 0 {
 		return
 	}
 	if !slices.ContainsFunc(w.waits, func(other *wait) bool { return other.sender == sender }) {
@@ -122,15 +124,36 @@ func (w *Witness) selectOutstanding(relay, sender int, entries []evidence.Entry)
 	return append(outstanding, w.ports.SelectEchoable(relay, entries)...)
 }
 
-func (w *Witness) tryForward(relay, sender int, entries []evidence.Entry) bool {
-	now, memberCount, size := w.member.Now.Counter, time.Duration(w.member.Roster.GetMemberCount()), chain.SumEntrySizes(entries)
-	if w.rates.GetDebt(now, sender) > burstSubmissionCount*memberCount*submissionTime ||
-		size >= chain.BulkBatchSize && w.rates.GetTotalDebt() > maxBulkDebt {
-		return false
+// forwardEntries sends relay the first of entries that the rate of their sender allows, and returns those.
+func (w *Witness) forwardEntries(relay, sender int, entries []evidence.Entry) []evidence.Entry {
+	if len(entries) == 0 || !w.isWithinRate(sender) {
+		return nil
 	}
-	w.rates.Charge(now, sender, memberCount*(submissionTime+time.Duration(size)*byteTime))
-	w.member.Send(relay, &wire.Submit{Entries: entries})
-	return true
+	if totalDebt := w.rates.GetTotalDebt(); totalDebt > maxBulkDebt && chain.SumEntrySizes(entries) >= chain.BulkBatchSize {
+		return nil
+	} else if totalDebt > maxBurstDebt {
+		entries = entries[:1]
+	} else if totalDebt > maxBulkDebt {
+		entries = entries[:min(len(entries), burstEntryCount)]
+	}
+	w.sendEntries(relay, sender, entries)
+	return entries
+}
+
+func (w *Witness) isWithinRate(sender int) bool {
+	debt, memberCount := w.rates.GetDebt(w.member.Now.Counter, sender), time.Duration(w.member.Roster.GetMemberCount())
+	return debt == 0 || debt <= burstEntryCount*memberCount*(messageTime+signatureTime) && w.rates.GetTotalDebt() <= maxBurstDebt
+}
+
+func (w *Witness) sendEntries(relay, sender int, entries []evidence.Entry) {
+	w.sendForSender(relay, sender, &wire.Submit{Entries: entries}, len(entries), chain.SumEntrySizes(entries))
+}
+
+// sendForSender is the only path to relay, which charges this member for a message that sender has caused.
+func (w *Witness) sendForSender(relay, sender int, message wire.Message, signatureCount int, size int64) {
+	cost := messageTime + time.Duration(signatureCount)*signatureTime + time.Duration(size)*byteTime
+	w.rates.Charge(w.member.Now.Counter, sender, time.Duration(w.member.Roster.GetMemberCount())*cost)
+	w.member.Send(relay, message)
 }
 
 func (w *Witness) isDelivered(running *wait) bool {
@@ -175,7 +198,7 @@ func (w *Witness) advanceWait(relay int, running *wait) (hasEnded bool) {
 	}
 	if !running.isRepeated && now >= running.startedAt+allowance-cycle {
 		running.startedAt, running.isRepeated = now-allowance+cycle, true
-		w.member.Send(relay, &wire.Submit{Entries: running.entries[:1]})
+		w.sendEntries(relay, running.sender, running.entries[:1])
 	}
 	dueAt := running.startedAt + allowance - cycle
 	if running.isRepeated {
@@ -221,9 +244,10 @@ func (w *Witness) HandleForwarded(peer, sender int) {
 func (w *Witness) HandleBlock(relay int, block *wire.Block) {
 	for index := 0; len(w.selfProposals) > 0 && index < block.CountItems(); index++ {
 		proposal := w.findSelfProposal(block.GetSender(index))
-		if proposal != nil && proposal.Round.Add(-w.member.Roster.ComputeVotingTime()/2) > w.reportedRounds[proposal.Sender] {
+		if proposal != nil && proposal.Round.Add(-w.member.Roster.ComputeVotingTime()/2) > w.reportedRounds[proposal.Sender] &&
+			w.isWithinRate(proposal.Sender) {
 			w.reportedRounds[proposal.Sender] = proposal.Round
-			w.member.Send(relay, proposal)
+			w.sendForSender(relay, proposal.Sender, proposal, 1, 0)
 		}
 	}
 }
