@@ -26,8 +26,13 @@ func newForwardingMember(index int) forwardingMember {
 // receiveData handles data as a node does, and returns what it then sends to recipient.
 func (m forwardingMember) receiveData(now time.Duration, peer int, data []byte, recipient int) (sent [][]byte) {
 	message, err := dissemination.ParseMessage(m.roster, peer, data)
-	if arrival := m.tree.HandleMessage(now, message); m.AdmitArrival(now, peer, data, arrival, err) {
+	arrival := m.tree.HandleMessage(now, message)
+	isAdmitted := m.AdmitArrival(now, peer, data, arrival, err)
+	if m.tree.SendReceipt(now, arrival); isAdmitted {
 		m.tree.Forward(arrival)
+	}
+	if _, isAwaited := m.tree.TakeReplies(); isAwaited {
+		m.RefundBundle(now, peer, len(data))
 	}
 	for _, transfer := range m.tree.TakeTransfers() {
 		if transfer.To == recipient {

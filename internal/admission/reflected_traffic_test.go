@@ -11,13 +11,12 @@ import (
 	"github.com/hillcrest-clearing/quorate/internal/broadcast/voter"
 	"github.com/hillcrest-clearing/quorate/internal/broadcast/witness"
 	"github.com/hillcrest-clearing/quorate/internal/dissemination"
-	"github.com/hillcrest-clearing/quorate/internal/testkit/knownbug"
 	"github.com/hillcrest-clearing/quorate/internal/wire"
 )
 
-// sendCollectedEnvelopes has the member other send each of the members from 10 on 9,000 envelopes a second, whose routes name
+// sendCollectedEnvelopes has root send each of the members from 10 on 9,000 envelopes a second, whose routes name
 // collector as the parent. It returns an error once the member self pauses one of those.
-func sendCollectedEnvelopes(t *testing.T, collector int) error {
+func sendCollectedEnvelopes(t *testing.T, root, collector int) error {
 	t.Helper()
 	victim, members := newForwardingMember(self), []forwardingMember{}
 	for index := 10; index < len(victim.peers); index++ {
@@ -26,15 +25,15 @@ func sendCollectedEnvelopes(t *testing.T, collector int) error {
 	}
 	for now, sequence := time.Duration(0), uint64(1); now < time.Second; now, sequence = now+time.Second/9000, sequence+1 {
 		for _, member := range members {
-			if member.IsPaused(now, other) {
+			if member.IsPaused(now, root) {
 				continue
 			}
 			data := dissemination.EncodeEnvelope(&dissemination.Envelope{
-				Root: other, Sequence: sequence, IsCollected: true, Message: buildMessage(wire.MaxKind+1, 2),
+				Root: root, Sequence: sequence, IsCollected: true, Message: buildMessage(wire.MaxKind+1, 2),
 				Routes: []dissemination.Route{{Member: member.self, Parent: collector}},
 			})
-			for _, sent := range member.receiveData(now, other, data, self) {
-				victim.receiveData(now, member.self, sent, other)
+			for _, sent := range member.receiveData(now, root, data, self) {
+				victim.receiveData(now, member.self, sent, root)
 			}
 			if victim.IsPaused(now, member.self) {
 				return fmt.Errorf("the honest member %d is paused after %s, expected no pause", member.self, now)
@@ -45,10 +44,37 @@ func sendCollectedEnvelopes(t *testing.T, collector int) error {
 }
 
 func TestFaultyRootCannotMakeACollectorPauseHonestMembers(t *testing.T) {
-	if err := sendCollectedEnvelopes(t, other); err != nil {
-		t.Fatalf("with the root as the collector: %v", err)
+	for _, attack := range []struct{ root, collector int }{{other, other}, {other, self}, {current, self}} {
+		if err := sendCollectedEnvelopes(t, attack.root, attack.collector); err != nil {
+			t.Errorf("with the root %d and the collector %d: %v", attack.root, attack.collector, err)
+		}
 	}
-	knownbug.ExpectFailure(t, "F500", sendCollectedEnvelopes(t, self))
+}
+
+// The members below the collector send forged votes one by one, so that each leaves in a bundle of its own.
+func TestFaultyMembersCannotHaveTheirCollectorCharged(t *testing.T) {
+	const memberCount = 301
+	root := forwardingMember{Controller: newTestController(memberCount)}
+	root.tree = dissemination.NewTree(root.roster, self, [32]byte{})
+	for peer := 1; peer < memberCount; peer++ {
+		peerTree := dissemination.NewTree(root.roster, peer, [32]byte{byte(peer)})
+		peerTree.SetReachable(self, true)
+		root.tree.SetReachable(peer, true)
+		root.receiveData(0, peer, peerTree.TakeTransfers()[0].Data, peer)
+	}
+	root.tree.Broadcast(time.Second, buildMessage(wire.KindBlock, 2))
+	transfer := root.tree.TakeTransfers()[0]
+	envelope, err := dissemination.DecodeEnvelope(root.roster, transfer.Data)
+	if err != nil || len(envelope.Routes) == 0 {
+		t.Fatalf("the first transfer is %v with the error %v, expected an envelope with routes", envelope, err)
+	}
+	for index, route := range append(envelope.Routes, envelope.Routes[0]) {
+		reply := dissemination.Reply{Member: route.Member, Sequence: envelope.Sequence, Vote: buildMessage(wire.KindVote, 256)}
+		root.receiveData(time.Second, transfer.To, dissemination.EncodeBundle(&dissemination.Bundle{Replies: []dissemination.Reply{reply}}), self)
+		if debt := root.control.GetDebt(time.Second, transfer.To); (debt == 0) != (index < len(envelope.Routes)) {
+			t.Fatalf("the debt is %s after %d replies, expected none for exactly %d", debt, index+1, len(envelope.Routes))
+		}
+	}
 }
 
 // fixedElection has the relay roletest.Relay, and timeouts that no test reaches.
@@ -107,5 +133,9 @@ func TestFaultySenderCannotMakeTheRelayPauseHonestWitnesses(t *testing.T) {
 	if err := submitToWitnesses(t, 1); err != nil {
 		t.Fatalf("with one batch in each submission: %v", err)
 	}
-	knownbug.ExpectFailure(t, "F501", submitToWitnesses(t, 20))
+	for _, batchCount := range []int{20, wire.MaxChainLength} {
+		if err := submitToWitnesses(t, batchCount); err != nil {
+			t.Errorf("with %d batches in each submission: %v", batchCount, err)
+		}
+	}
 }

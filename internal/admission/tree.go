@@ -19,11 +19,12 @@ const (
 	// A block and a certificate in each cycle fit the former.
 	relayCostFactor, otherCostFactor = 4, 8
 	relayForwardingBurst             = 2 * time.Second
-	// replyByteCost pays for the tags of a bundle.
+	// replyByteCost pays for the tags of a bundle, which only its root checks.
 	replyByteCost = 16 * time.Nanosecond
 )
 
 // AdmitArrival takes the results of package dissemination for data of peer, and reports whether the driver calls Tree.Forward.
+// It clears arrival.UsesCollector unless the root pays for that reply as for a copy.
 //
 // The root pays for a new, authentic envelope, and peer for anything else. A forwarder cannot check the tags of others,
 // so a faulty root can make it send useless envelopes. At the rates above they cost less than its control share.
@@ -34,23 +35,28 @@ func (c *Controller) AdmitArrival(now time.Duration, peer int, data []byte, arri
 	} else {
 		c.ChargeMessage(now, peer, wire.Kind(data[0]), len(data), Work{IsInvalid: err != nil})
 	}
-	if wire.Kind(data[0]) == dissemination.KindBundle {
+	if dissemination.IsBundleFor(data, c.self) {
 		c.chargeControl(now, peer, time.Duration(len(data))*replyByteCost)
 	}
-	if arrival != nil && len(arrival.Children) == 0 {
+	if arrival == nil {
+		return false
+	}
+	kind := wire.Kind(arrival.Message[0])
+	if len(arrival.Children) == 0 {
+		arrival.UsesCollector = arrival.UsesCollector && c.admitForwarding(now, arrival.Root, kind, 0, messageCost)
 		// A leaf only keeps the message. Most repairs of a large tree are references to leaves.
 		return arrival.IsNew && arrival.Root == c.relays.Current
 	}
 	// The data of a reference lacks the message.
-	return arrival != nil &&
-		c.admitForwarding(now, arrival.Root, wire.Kind(arrival.Message[0]), max(len(data), len(arrival.Message)), messageCost)
+	isAdmitted := c.admitForwarding(now, arrival.Root, kind, max(len(data), len(arrival.Message)), messageCost)
+	arrival.UsesCollector = arrival.UsesCollector && isAdmitted
+	return isAdmitted
 }
 
-// RefundReplies takes the authentic replies of a bundle of collector. Each member pays for its own vote.
-func (c *Controller) RefundReplies(now time.Duration, collector int, replies []dissemination.Reply) {
-	for _, reply := range replies {
-		c.chargeControl(now, collector, -time.Duration(dissemination.ReplyOverhead+len(reply.Vote))*(replyByteCost+receivedByteCost))
-	}
+// RefundBundle follows AdmitArrival for a bundle of size bytes that this node has asked collector for. The faulty members below an honest
+// collector choose the number of its bundles, and it cannot check their tags. Each member pays for its own vote.
+func (c *Controller) RefundBundle(now time.Duration, collector, size int) {
+	c.chargeControl(now, collector, -EstimateCost(size, 0)-time.Duration(size)*replyByteCost)
 }
 
 // AdmitShard takes the result of dispersal.Code.ParseShard for data of peer, which is nil after an error.

@@ -1,6 +1,7 @@
 package dissemination
 
 import (
+	"bytes"
 	"crypto/sha256"
 	"time"
 
@@ -73,4 +74,9 @@ func DecodeBundle(roster *evidence.Roster, data []byte) (*Bundle, error) {
 		return reply
 	})
 	return bundle, reader.Finish()
+}
+
+// IsBundleFor reports whether data starts like a bundle for root.
+func IsBundleFor(data []byte, root int) bool {
+	return bytes.HasPrefix(data, evidence.AppendMember([]byte{byte(KindBundle)}, root))
 }

@@ -26,6 +26,8 @@ type peer struct {
 	sentReplies []Reply
 	replyWindow replayWindow
 	refusals    refusals
+	// awaitedReplyCount is the number of replies that the peer may still pass on as this member's collector.
+	awaitedReplyCount int
 }
 
 // maxDeferredCount makes a member that does not vote confirm all the same.

@@ -219,7 +219,8 @@ func (s *simulation) receiveMessage(from, to int, data []byte) {
 		if err != nil && !s.isFaulty(from) {
 			s.t.Fatalf("member %d sends an invalid message: %v", from, err)
 		}
-		for _, reply := range h.tree.TakeReplies() {
+		replies, _ := h.tree.TakeReplies()
+		for _, reply := range replies {
 			s.receiveMessage(reply.Member, to, reply.Vote)
 		}
 		if arrival != nil {
@@ -237,7 +238,9 @@ func (s *simulation) receiveMessage(from, to int, data []byte) {
 
 func handleData(roster *evidence.Roster, tree *Tree, now time.Duration, from int, data []byte) (*Arrival, error) {
 	message, err := ParseMessage(roster, from, data)
-	return tree.HandleMessage(now, message), err
+	arrival := tree.HandleMessage(now, message)
+	tree.SendReceipt(now, arrival)
+	return arrival, err
 }
 
 func (s *simulation) buildBlock(number int) []byte {

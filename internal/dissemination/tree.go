@@ -50,9 +50,10 @@ type Tree struct {
 	shards         shardQueue
 	transfers      []Transfer
 	// usesCollectors is false in a small group, where the further hop of a vote costs more than the relay's packets.
-	usesCollectors bool
-	collector      collector
-	replies        []Reply
+	usesCollectors  bool
+	collector       collector
+	replies         []Reply
+	isBundleAwaited bool
 }
 
 // NewTree returns the state of member self, with no reachable peer. Peers must not be able to predict seed.
@@ -114,7 +115,10 @@ func (t *Tree) sendBranches(sent *flight, branches []branch) {
 		if data == nil || len(branch.routes) > 0 {
 			envelope := Envelope{Root: t.self, Sequence: sent.sequence, Routes: branch.routes, Message: sent.message}
 			envelope.DefersReceipt = sent.defersReceipts && sent.repairCount == 0
-			envelope.IsCollected = t.usesCollectors && sent.repairCount == 0
+			if envelope.IsCollected = t.usesCollectors && sent.repairCount == 0; envelope.IsCollected {
+				collector := &t.peers[branch.member]
+				collector.awaitedReplyCount = min(collector.awaitedReplyCount+len(branch.routes), maxCollectionCount*len(t.peers))
+			}
 			digest := envelope.computeDigest(sent.digest)
 			for index, route := range branch.routes {
 				branch.routes[index].Tag = t.peers[route.Member].computeTag(digest)
@@ -137,11 +141,14 @@ type Arrival struct {
 	IsNew bool
 	// Children are the members to which Forward passes the envelope.
 	Children []int
-	data     []byte
+	// UsesCollector is true if the reply goes to another member than Root. The driver may clear it before SendReceipt.
+	UsesCollector bool
+	data          []byte
+	receipt       deferredReceipt
 }
 
 // HandleMessage handles a result of ParseMessage. The Arrival is nil unless message
-// is an authentic envelope that is new or comes from its root.
+// is an authentic envelope that is new or comes from its root. The driver passes it to SendReceipt.
 func (t *Tree) HandleMessage(now time.Duration, message Incoming) *Arrival {
 	switch peer := message.peer; message.kind {
 	case KindEnvelope:
@@ -192,12 +199,8 @@ func (t *Tree) handleEnvelope(now time.Duration, message Incoming) *Arrival {
 		t.answerRepair(now, message)
 		return arrival
 	}
-	receipt := deferredReceipt{sequence: envelope.Sequence, arrivedAt: now, source: message.peer, collector: t.findCollector(envelope)}
-	if !envelope.DefersReceipt && receipt.collector != envelope.Root {
-		t.sendReply(now, envelope.Root, receipt, nil)
-	} else if root.deferred = append(root.deferred, receipt); !envelope.DefersReceipt || len(root.deferred) == maxDeferredCount {
-		t.sendReceipts(now, envelope.Root)
-	}
+	arrival.receipt = deferredReceipt{sequence: envelope.Sequence, arrivedAt: now, source: message.peer, collector: t.findCollector(envelope)}
+	arrival.UsesCollector = arrival.receipt.collector != envelope.Root
 	return arrival
 }
 
@@ -270,10 +273,11 @@ func (t *Tree) TakeTransfers() []Transfer {
 }
 
 // TakeReplies follows HandleMessage. The driver handles each Vote, which aliases the input of ParseMessage, as if Member had sent it.
-func (t *Tree) TakeReplies() []Reply {
-	replies := t.replies
-	t.replies = nil
-	return replies
+// isAwaited is true if the message was a bundle with no more replies than this member has asked its collector for.
+func (t *Tree) TakeReplies() (replies []Reply, isAwaited bool) {
+	replies, isAwaited = t.replies, t.isBundleAwaited
+	t.replies, t.isBundleAwaited = nil, false
+	return replies, isAwaited
 }
 
 func (t *Tree) queueTransfer(to int, data []byte) {

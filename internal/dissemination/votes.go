@@ -6,6 +6,22 @@ import (
 	"time"
 )
 
+// SendReceipt confirms a new arrival, or leaves that to the vote on its block. arrival may be nil.
+func (t *Tree) SendReceipt(now time.Duration, arrival *Arrival) {
+	if arrival == nil || !arrival.IsNew {
+		return
+	}
+	root, receipt := &t.peers[arrival.Root], arrival.receipt
+	if !arrival.UsesCollector {
+		receipt.collector = arrival.Root
+	}
+	if !arrival.DefersReceipt && arrival.UsesCollector {
+		t.sendReply(now, arrival.Root, receipt, nil)
+	} else if root.deferred = append(root.deferred, receipt); !arrival.DefersReceipt || len(root.deferred) == maxDeferredCount {
+		t.sendReceipts(now, arrival.Root)
+	}
+}
+
 // SendVote sends root an encoded vote, which must not change afterwards, with the receipts that wait for it.
 //
 // A vote takes the path through a collector only together with a receipt. So the root notices its loss as that of the block,
@@ -57,6 +73,7 @@ func (t *Tree) answerRepair(now time.Duration, message Incoming) {
 }
 
 // findCollector returns the member that gets this one's reply to envelope: the root's child above it, or else the root.
+// No member gets both a copy and the reply, since the root pays for one message to each.
 func (t *Tree) findCollector(envelope *Envelope) int {
 	member := t.self
 	for range t.shape.Depth - 1 {
@@ -64,7 +81,8 @@ func (t *Tree) findCollector(envelope *Envelope) int {
 			member = envelope.Routes[index].Parent
 		}
 	}
-	if !envelope.IsCollected || member == t.self || !t.peers[member].isReachable {
+	isChild := func(route Route) bool { return route.Member == member && route.Parent == t.self }
+	if !envelope.IsCollected || member == t.self || !t.peers[member].isReachable || slices.ContainsFunc(envelope.Routes, isChild) {
 		return envelope.Root
 	}
 	return member
@@ -78,6 +96,9 @@ func (t *Tree) handleBundle(now time.Duration, from int, bundle *Bundle) (replie
 			t.collector.sendBundles(now, t.queueTransfer)
 		}
 		return nil
+	}
+	if awaitedCount := &t.peers[from].awaitedReplyCount; len(bundle.Replies) > 0 && len(bundle.Replies) <= *awaitedCount {
+		t.isBundleAwaited, *awaitedCount = true, *awaitedCount-len(bundle.Replies)
 	}
 	for _, reply := range bundle.Replies {
 		member := &t.peers[reply.Member]

@@ -73,7 +73,8 @@ func (f *voteFixture) passData(from, to int, data []byte) *Arrival {
 
 func (f *voteFixture) passBundle(data []byte) []Reply {
 	f.passData(f.collector, root, data)
-	return f.hosts[root].tree.TakeReplies()
+	replies, _ := f.hosts[root].tree.TakeReplies()
+	return replies
 }
 
 func TestRootTakesOnlyAnAuthenticReplyOnce(t *testing.T) {

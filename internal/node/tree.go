@@ -67,15 +67,20 @@ func (d *treeDriver) getRepairCount() (count uint64) {
 func (d *treeDriver) handleMessage(peer int, data []byte) error {
 	message, err := dissemination.ParseMessage(d.node.roster, peer, data)
 	var (
-		arrival *dissemination.Arrival
-		replies []dissemination.Reply
+		arrival   *dissemination.Arrival
+		replies   []dissemination.Reply
+		isAwaited bool
 	)
 	d.applyInput(func(tree *dissemination.Tree, now time.Duration) {
-		arrival, replies = tree.HandleMessage(now, message), tree.TakeReplies()
-		if queryBudgets(d.node.inboxes, func(budgets *admission.Controller, now time.Duration) bool {
-			defer budgets.RefundReplies(now, peer, replies)
+		arrival = tree.HandleMessage(now, message)
+		replies, isAwaited = tree.TakeReplies()
+		isAdmitted := queryBudgets(d.node.inboxes, func(budgets *admission.Controller, now time.Duration) bool {
+			if isAwaited {
+				defer budgets.RefundBundle(now, peer, len(data))
+			}
 			return budgets.AdmitArrival(now, peer, data, arrival, err)
-		}) && d.node.disperser.mayForward(arrival) {
+		})
+		if tree.SendReceipt(now, arrival); isAdmitted && d.node.disperser.mayForward(arrival) {
 			tree.Forward(arrival)
 		}
 	})

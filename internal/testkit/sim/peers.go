@@ -162,13 +162,15 @@ func (l *peerLayer) handleData(peer int, data []byte) {
 	case dissemination.IsOwnKind(kind):
 		message, err := dissemination.ParseMessage(l.roster, peer, data)
 		arrival := l.tree.HandleMessage(now, message)
-		if l.budgets.AdmitArrival(now, peer, data, arrival, err) && !l.links.IsBlocked &&
-			!l.code.ReplacesCopies(arrival, l.links.GetMinByteTime()) {
+		isAdmitted := l.budgets.AdmitArrival(now, peer, data, arrival, err)
+		if l.tree.SendReceipt(now, arrival); isAdmitted && !l.links.IsBlocked && !l.code.ReplacesCopies(arrival, l.links.GetMinByteTime()) {
 			l.tree.Forward(arrival)
 			l.forwardedCount++
 		}
-		replies := l.tree.TakeReplies()
-		l.budgets.RefundReplies(now, peer, replies)
+		replies, isAwaited := l.tree.TakeReplies()
+		if isAwaited {
+			l.budgets.RefundBundle(now, peer, len(data))
+		}
 		for _, reply := range replies {
 			l.handleData(reply.Member, reply.Vote)
 		}
