@@ -36,7 +36,8 @@ func (s *submissionGroups) tryHandle(peer int, submit *wire.Submit, size int) bo
 	mayJoin := func(budgets *admission.Controller, now time.Duration) bool {
 		return budgets.MayVerifyInGroup(now, peer)
 	}
-	if size > maxGroupedSize || len(submit.Locks) > 0 || !queryBudgets(s.node.inboxes, mayJoin) {
+	// A group charges each signature, but those that witnesses forward are mostly cached.
+	if size > maxGroupedSize || len(submit.Locks) > 0 || submit.GetSender(peer) != peer || !queryBudgets(s.node.inboxes, mayJoin) {
 		return false
 	}
 	s.mutex.Lock()

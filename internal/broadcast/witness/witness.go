@@ -15,8 +15,9 @@ import (
 
 const (
 	// A message to the relay costs its sender messageTime, signatureTime for each entry or self-proposal, and byteTime for each byte, times the
-	// member count. That is over six times what the relay charges this member, which thus spends under a third of its least share there.
-	messageTime, signatureTime, byteTime = 32 * time.Microsecond, 128 * time.Microsecond, 32 * time.Nanosecond
+	// member count. That is over six times what the relay charges this member for cached signatures, and over twice for others,
+	// so it stays within its least share there.
+	messageTime, signatureTime, byteTime = 112 * time.Microsecond, 48 * time.Microsecond, 32 * time.Nanosecond
 	// burstEntryCount is the number of entries for which a sender may be in debt.
 	burstEntryCount = 8
 	// While the debts of all senders exceed maxBulkDebt, a submission has no bulk data and at most burstEntryCount
