@@ -70,7 +70,8 @@ func TestFaultyMembersCannotHaveTheirCollectorCharged(t *testing.T) {
 	}
 	for index, route := range append(envelope.Routes, envelope.Routes[0]) {
 		reply := dissemination.Reply{Member: route.Member, Sequence: envelope.Sequence, Vote: buildMessage(wire.KindVote, 256)}
-		root.receiveData(time.Second, transfer.To, dissemination.EncodeBundle(&dissemination.Bundle{Replies: []dissemination.Reply{reply}}), self)
+		bundle := &dissemination.Bundle{Root: self, Replies: []dissemination.Reply{reply}}
+		root.receiveData(time.Second, transfer.To, dissemination.EncodeBundle(bundle), self)
 		if debt := root.control.GetDebt(time.Second, transfer.To); (debt == 0) != (index < len(envelope.Routes)) {
 			t.Fatalf("the debt is %s after %d replies, expected none for exactly %d", debt, index+1, len(envelope.Routes))
 		}

@@ -199,8 +199,9 @@ func (t *Tree) handleEnvelope(now time.Duration, message Incoming) *Arrival {
 		t.answerRepair(now, message)
 		return arrival
 	}
-	arrival.receipt = deferredReceipt{sequence: envelope.Sequence, arrivedAt: now, source: message.peer, collector: t.findCollector(envelope)}
-	arrival.UsesCollector = arrival.receipt.collector != envelope.Root
+	collector := t.findCollector(envelope)
+	arrival.receipt = deferredReceipt{sequence: envelope.Sequence, arrivedAt: now, source: message.peer, collector: collector}
+	arrival.UsesCollector = collector != envelope.Root
 	return arrival
 }
 

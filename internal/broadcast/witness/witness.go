@@ -14,9 +14,9 @@ import (
 )
 
 const (
-	// A message to the relay costs its sender messageTime, signatureTime for each entry or self-proposal, and byteTime for each byte, times the
-	// member count. That is over six times what the relay charges this member for cached signatures, and over twice for others,
-	// so it stays within its least share there.
+	// A message to the relay costs its sender messageTime, signatureTime for each entry or self-proposal, and byteTime for each
+	// byte, times the member count. That is over six times what the relay charges this member if the signatures are cached,
+	// and over twice otherwise, so this member stays within its least share there.
 	messageTime, signatureTime, byteTime = 112 * time.Microsecond, 48 * time.Microsecond, 32 * time.Nanosecond
 	// burstEntryCount is the number of entries for which a sender may be in debt.
 	burstEntryCount = 8
