@@ -75,9 +75,10 @@ func (f *lossBoundFetcher) runFetches(ctx context.Context) {
 				break
 			}
 		}
-		if slices.Sort(unproven); ctx.Err() == nil {
+		if slices.Sort(unproven); unproven != nil && ctx.Err() == nil {
 			f.node.logChangedMembers(&loggedUnproven, slices.Compact(unproven), "only these members have links that retired keys "+
 				"can sign: name each in restore_trusted if its backup is genuine, or else in restore_without")
+			wait.ForDuration(ctx, maintenanceInterval) // The wait can last until the operators act.
 		}
 		f.mutex.Lock()
 		clear(f.requests)
