@@ -44,7 +44,7 @@ func (m *Member) tickAttestations(now time.Duration, view *View) (isBusy bool) {
 
 func (s *witnessSlot) setAttestationRequest(statement *evidence.CheckpointStatement, nonce attestation.Nonce) {
 	if s.request = statement; s.nonce == nil || *s.nonce != nonce {
-		s.nonce, s.minHeights = &nonce, nil
+		s.nonce, s.minHeights, s.nonceSeenBy = &nonce, nil, 0
 	}
 }
 

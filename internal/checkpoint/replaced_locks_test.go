@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/hillcrest-clearing/quorate/internal/attestation"
-	"github.com/hillcrest-clearing/quorate/internal/testkit/knownbug"
 )
 
 // attestDuringLocks returns an error if no attestation results while a faulty sender replaces its lock at each step for duration.
@@ -28,5 +27,7 @@ func TestReplacedLocksPreventNoAttestation(t *testing.T) {
 	if err := attestDuringLocks(t, 200*time.Millisecond); err != nil {
 		t.Fatalf("after the last replacement: %v", err)
 	}
-	knownbug.ExpectFailure(t, "F502", attestDuringLocks(t, time.Hour))
+	if err := attestDuringLocks(t, time.Hour); err != nil {
+		t.Fatalf("during the replacements: %v", err)
+	}
 }

@@ -1,6 +1,7 @@
 package checkpoint
 
 import (
+	"cmp"
 	"math"
 	"slices"
 
@@ -20,6 +21,8 @@ type witnessSlot struct {
 	lockedBy   evidence.Time
 	// nonce is nil unless request is for an attestation. minHeights then covers all locks at its first reading, which follows the nonce.
 	nonce *attestation.Nonce
+	// nonceSeenBy is 0, or a time after that reading. The further ones omit later locks, which may have replaced those of the first.
+	nonceSeenBy evidence.Time
 }
 
 // coversLocks reports whether the slot's request, whose Earliest has passed, covers this member's locks of that time.
@@ -37,7 +40,10 @@ func (s *witnessSlot) coversLocks(view *View) bool {
 	}
 	lockedBy := s.lockedBy
 	if s.nonce != nil {
-		lockedBy = math.MaxInt64
+		if s.nonceSeenBy == 0 && s.minHeights != nil {
+			s.nonceSeenBy = view.Time.Latest
+		}
+		lockedBy = cmp.Or(s.nonceSeenBy, math.MaxInt64)
 	}
 	heights := view.ListLockedHeights(lockedBy)
 	for sender := range min(len(heights), len(s.minHeights)) {
