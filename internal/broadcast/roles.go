@@ -23,21 +23,22 @@ type roles struct {
 	member *local.Member
 	writes *commit.Queue
 
-	state     *voter.State
-	voter     *voter.Voter
-	ledger    *voter.Ledger
-	rejoin    *rejoin.Rejoin
-	reporter  *rejoin.Reporter
-	fetcher   *catchup.Fetcher
-	follower  *catchup.Follower
-	supplier  *catchup.Supplier
-	finisher  *catchup.Finisher
-	poll      *catchup.Poll
-	sequencer *catchup.Sequencer
-	election  *election.Election
-	relay     *relay.Relay
-	sender    *sender.Sender
-	witness   *witness.Witness
+	state         *voter.State
+	voter         *voter.Voter
+	ledger        *voter.Ledger
+	rejoin        *rejoin.Rejoin
+	reporter      *rejoin.Reporter
+	fetcher       *catchup.Fetcher
+	follower      *catchup.Follower
+	supplier      *catchup.Supplier
+	finisher      *catchup.Finisher
+	poll          *catchup.Poll
+	sequencer     *catchup.Sequencer
+	election      *election.Election
+	confirmations *election.ConfirmationMonitor
+	relay         *relay.Relay
+	sender        *sender.Sender
+	witness       *witness.Witness
 
 	// hasDuplicateKey is indexed by member.
 	hasDuplicateKey     []bool
@@ -85,11 +86,13 @@ func newRoles(config Config, heads []evidence.Head, locks durable.Locks, now Now
 		Lottery: config.Lottery, CanVote: r.canVote, MayDraw: r.canRelay, IsExposed: r.isExposed,
 		AskWitnesses: func(asksAll bool) []evidence.Entry { return r.sender.AskWitnesses(asksAll) },
 	})
+	r.confirmations = election.NewConfirmationMonitor(r.election)
 	r.witness = witness.New(member, witness.Ports{
 		Chains: r.state, Election: r.election, SelectEchoable: r.voter.SelectEchoable, IsExposed: r.isExposed,
 	})
 	r.relay = relay.New(member, relay.Ports{
-		Chains: r.state, Voter: r.voter, HandleBlock: r.handleOwnBlock, AbsorbLinks: r.ledger.AbsorbLinks, IsExposed: r.isExposed,
+		Chains: r.state, Voter: r.voter, HandleBlock: r.handleOwnBlock, IsExposed: r.isExposed,
+		AbsorbLinks: r.ledger.AbsorbLinks, ReleaseStream: r.ledger.ReleaseStream,
 	})
 	r.finisher = catchup.NewFinisher(member, r.state, r.relay, r.election.IsSteady)
 	r.sender = sender.New(member, writes, sender.Ports{Chains: r.state, Election: r.election, Relay: r.relay})
@@ -198,12 +201,17 @@ func (r *roles) handleSubmit(from int, submit *wire.Submit) {
 func (r *roles) handleBlock(from int, block *wire.Block) {
 	r.sender.HandleBlock(from)
 	r.handleCertificate(from, block.Previous)
-	r.ledger.AbsorbLinks(block.Locks)
+	isFromRelay := from == r.election.GetRelays().Current
+	if isFromRelay {
+		r.ledger.AdoptLinks(block.Locks)
+		r.ledger.ReserveStreams(block)
+	} else {
+		r.ledger.AbsorbLinks(block.Locks)
+	}
 	hasCertificate := r.ledger.HandleBlock(block, r.isGroupRelay(from))
 	if r.voter.HandleBlock(block); !r.writes.HasWrite() {
 		r.sender.HandleIdleRelay(from)
 	}
-	isFromRelay := from == r.election.GetRelays().Current
 	if isFromRelay {
 		r.witness.HandleBlock(from, block)
 	} else if !r.isActingRelay(from) {
@@ -219,6 +227,9 @@ func (r *roles) handleBlock(from int, block *wire.Block) {
 }
 
 func (r *roles) handleOwnBlock(block *wire.Block) {
+	if r.election.GetRelays().Current == r.member.Self {
+		r.ledger.ReserveStreams(block)
+	}
 	r.ledger.HandleBlock(block, true)
 	r.voter.HandleBlock(block)
 	r.voter.Run()
@@ -243,6 +254,7 @@ func (r *roles) handleCertificate(from int, certificate *evidence.Certificate) {
 		return
 	}
 	r.election.HandleCertificate(from, r.ledger.HandleCertificate(certificate, r.isGroupRelay(from) || from == r.member.Self))
+	r.confirmations.HandleCertificate(from)
 }
 
 func (r *roles) handleSupply(from int, supply *wire.Supply) {
@@ -279,6 +291,7 @@ func (r *roles) passVote(relay int, vote *wire.Vote) {
 // HandleLocked implements voter.Listener.
 func (r *roles) HandleLocked(link *evidence.Link, certificate *evidence.Certificate) {
 	r.relay.HandleLocked(link, certificate)
+	r.confirmations.HandleLocked(certificate.Relay, link.Ready.Sender, link.Ready.Height)
 	if link.Ready.Sender == r.member.Self {
 		r.sender.HandleLocked(link, certificate.Relay)
 	}
@@ -288,6 +301,7 @@ func (r *roles) HandleLocked(link *evidence.Link, certificate *evidence.Certific
 func (r *roles) HandleConfirmed(link *evidence.Link) {
 	r.follower.HandleDelivery()
 	r.witness.HandleDelivery()
+	r.confirmations.HandleConfirmed(link.Ready.Sender, link.Ready.Height)
 	if link.Ready.Sender == r.member.Self {
 		r.sender.HandleConfirmed(link)
 	}
@@ -322,6 +336,7 @@ func (r *roles) repeatState(peer int) {
 func (r *roles) tick() {
 	r.member.UpdateDistance()
 	r.member.UpdateTimeLapse()
+	r.ledger.Tick()
 	r.rejoin.Tick()
 	r.reporter.Tick()
 	r.supplier.Tick()
@@ -345,8 +360,10 @@ func (r *roles) finishInput() {
 	r.witness.Run()
 	for r.election.Update() {
 		current := r.election.GetRelays().Current
+		r.ledger.StartTerm(current)
 		r.voter.StartTerm()
 		r.witness.StartTerm()
+		r.confirmations.StartTerm(r.state.GetCertified)
 		r.relay.StartTerm(current == r.member.Self)
 		r.sender.SetRelay(current)
 	}

@@ -103,8 +103,8 @@ func isMissingParent(head evidence.Head, entry evidence.Entry) bool {
 func (b *blockBuilder) addLockItems(sender int) {
 	relay := b.relay
 	locks, queued := relay.ports.Chains.GetCertified(sender), &relay.queue.senders[sender]
-	observed, height, hasForeignLock := queued.observed, queued.stepHeight, queued.hasForeignLock
-	queued.observed, queued.stepHeight, queued.hasForeignLock = nil, 0, false
+	observed, height, needsLocks := queued.observed, queued.stepHeight, queued.needsLocks
+	queued.observed, queued.stepHeight, queued.hasForeignLock, queued.needsLocks = nil, 0, false, false
 	if len(locks) == 0 {
 		if observed != nil && observed.Ready == relay.ports.Chains.GetHead(sender).Digest {
 			b.Confirmations = append(b.Confirmations, *observed)
@@ -124,7 +124,7 @@ func (b *blockBuilder) addLockItems(sender int) {
 	if !isAcceptable || queued.needsRepetition {
 		b.Repetitions = append(b.Repetitions, wire.Repetition{Sender: sender, Ready: confirmation.Ready})
 	}
-	if hasForeignLock && len(queued.locks) == 0 {
+	if needsLocks && len(queued.locks) == 0 {
 		relay.queue.tryAddLinks(sender, locks)
 	}
 }

@@ -38,6 +38,10 @@ type submissions struct {
 	needsRepetition bool
 	// hasForeignLock is true if a lock has come from another relay since the last step.
 	hasForeignLock bool
+	// needsLocks is true if the next step attaches such a lock, since its sender has had to submit it, or voters have rejected a link.
+	needsLocks bool
+	// hasAttempt is true once a block of this handover has had an item of the sender.
+	hasAttempt bool
 	// observed is nil, or the confirmation by another relay that this one repeats although it has delivered the link.
 	observed *wire.Confirmation
 	// stepHeight is the height of the lock, or 0 for the last.

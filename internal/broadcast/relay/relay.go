@@ -35,7 +35,9 @@ type Ports struct {
 	// HandleBlock passes this member its own block.
 	HandleBlock func(block *wire.Block)
 	AbsorbLinks func(links []evidence.Delivery) bool
-	IsExposed   func(member int) bool
+	// ReleaseStream applies the certificate of sender that a handover has deferred.
+	ReleaseStream func(sender int)
+	IsExposed     func(member int) bool
 }
 
 // Relay is this member as a builder of blocks: for all senders while it is the group's relay, and otherwise for itself.
@@ -59,6 +61,8 @@ type Relay struct {
 	// unsent is nil, or the last certificate until it rides on a block.
 	unsent   *evidence.Certificate
 	deadline time.Duration
+	// handoverUntil ends the handover to this relay.
+	handoverUntil time.Duration
 	// observed are the last two blocks of other group relays, oldest first.
 	observed [2]observedBlock
 	// postponed are the senders whose retry has exceeded their budget. Their locks are confirmed again at postponedUntil.
@@ -90,7 +94,10 @@ func (r *Relay) StartTerm(isGroupRelay bool) {
 		}
 		for sender := range r.queue.senders {
 			r.QueueConfirmation(sender)
+			// The predecessor may have had a rival echoed at some voters. A large group lacks the room for two items of each sender.
+			r.queue.senders[sender].needsRepetition = r.queue.senders[sender].isStepDue && !r.member.Roster.IsLargeGroup()
 		}
+		r.handoverUntil = r.member.Now.Counter + r.member.GetHandoverTime()
 		r.repeatObservedSteps()
 	} else if !isGroupRelay {
 		r.queue.discardAll()
@@ -110,8 +117,8 @@ func (r *Relay) HandleSubmit(sender int, submit *wire.Submit) {
 		target = &r.early
 	}
 	r.idleUntil = 0
-	if len(submit.Locks) > 0 {
-		r.ports.AbsorbLinks(submit.Locks)
+	if len(submit.Locks) > 0 && r.ports.AbsorbLinks(submit.Locks) {
+		r.queue.senders[sender].needsLocks = r.isGroupRelay
 	}
 	head := r.ports.Chains.GetHead(sender)
 	if submit.LockedHeight >= max(1, head.Height) && submit.LockedDigest != head.Digest {
@@ -348,6 +355,7 @@ func (r *Relay) sendBlock() *wire.Block {
 	r.arrivals.recordBlock(block, estimateBlockSize(block))
 	isOptional := func(sender int) bool { return r.ports.IsExposed(sender) || r.queue.isRepeating(sender) }
 	r.tallies = append(r.tallies, newTally(member, block, isOptional))
+	r.markFirstAttempts(r.tallies[len(r.tallies)-1])
 	r.ports.HandleBlock(block)
 	return block
 }
@@ -358,7 +366,9 @@ func (r *Relay) runTallies() {
 	var closed []*tally
 	r.deadline = local.Never
 	r.tallies = slices.DeleteFunc(r.tallies, func(open *tally) bool {
-		if r.countDueVotes(open); open.certifyAt <= now && !r.isGroupRelay && open.lacksOwnEcho() {
+		r.countDueVotes(open)
+		r.deadline = min(r.deadline, open.expireFirstAttempts())
+		if open.certifyAt <= now && !r.isGroupRelay && open.lacksOwnEcho() {
 			// The faulty members could complete its votes to a hidden certificate, which would outrank this member's next attempt.
 			open.certifyAt = local.Never
 			open.closeAt = min(open.closeAt, now+2*open.getQuorumTime())

@@ -42,7 +42,7 @@ func newSuccessor(t *testing.T, memberCount int) *testedRelay {
 		PassVote:     func(_ int, vote *wire.Vote) { r.HandleVote(vote) },
 	})
 	r.Relay = New(r.Member, Ports{
-		Chains: r.state, Voter: r.voter, AbsorbLinks: r.ledger.AbsorbLinks,
+		Chains: r.state, Voter: r.voter, AbsorbLinks: r.ledger.AbsorbLinks, ReleaseStream: r.ledger.ReleaseStream,
 		HandleBlock: func(block *wire.Block) {
 			r.ledger.HandleBlock(block, true)
 			r.voter.HandleBlock(block)

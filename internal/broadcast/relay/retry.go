@@ -10,11 +10,17 @@ import (
 // retryFailedItems queues the items of closed that have no certificate again. A stamp that has ended too early is this
 // relay's fault, and costs the sender nothing. Any other retry has the sender's locks, which a faulty relay may have kept from some voters.
 func (r *Relay) retryFailedItems(closed *tally) {
+	for _, item := range closed.items {
+		if !item.isCertified && r.isGroupRelay {
+			r.ports.ReleaseStream(item.sender)
+		}
+	}
 	var rejectedSenders []int
 	entries, isMissed := map[int][]evidence.Entry{}, false
 	for index, item := range closed.items {
 		queued, isFresh := &r.queue.senders[item.sender], index < len(closed.block.Proposed)
 		if isFresh && queued.hasForeignLock && r.isGroupRelay {
+			queued.needsLocks = queued.needsLocks || !item.isCertified
 			r.QueueConfirmation(item.sender)
 		}
 		if item.isCertified || !r.isItemOutstanding(closed, index) {
@@ -50,7 +56,9 @@ func (r *Relay) retryFailedItems(closed *tally) {
 func (r *Relay) retrySender(sender int, entries []evidence.Entry, hasQuorum bool) {
 	// A block without a quorum shows no missing lock, and the network may be the cause.
 	if hasQuorum {
-		r.queue.pauseRetries(sender)
+		if !r.isInHandover() {
+			r.queue.pauseRetries(sender)
+		}
 		if !r.queue.tryAddLinks(sender, r.ports.Chains.GetCertified(sender)) {
 			r.postponeConfirmation(sender)
 			return

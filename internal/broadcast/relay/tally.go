@@ -43,6 +43,8 @@ type tallyItem struct {
 	isCertified        bool
 	// isOptional is true if the item neither delays a certificate nor causes a further one.
 	isOptional bool
+	// isFirstAttempt is true for a sender's first items in a handover. isExpired is true once no further vote is awaited for one.
+	isFirstAttempt, isExpired bool
 }
 
 // newTally starts the tally of block. The items of the senders for which isOptional holds only share the certificates of others.
@@ -90,7 +92,7 @@ func (t *tally) isCertifiable(item tallyItem) bool {
 // isAttainable reports whether item is certifiable, or the missing votes could make it so.
 func (t *tally) isAttainable(item tallyItem) bool {
 	missingCount := len(t.hasVoted) - len(t.votes)
-	return item.acceptCount+missingCount >= t.member.Roster.GetQuorumSize() && item.missingTimelyCount <= missingCount
+	return !item.isExpired && item.acceptCount+missingCount >= t.member.Roster.GetQuorumSize() && item.missingTimelyCount <= missingCount
 }
 
 // countDueVotes leaves a vote in futureVotes while its time is far ahead. In a certificate of exactly a quorum, that time

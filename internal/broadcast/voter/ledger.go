@@ -103,9 +103,10 @@ func (l *Ledger) applyCertificate(proposed []*evidence.Link, certificate *eviden
 			runStart = index
 		}
 		if link.Ready.Height > l.state.GetDeliveredHeight(link.Ready.Sender) && roster.EchoesIndex(certificate, index, link) {
-			hasLocked = l.lockChain(proposed[runStart:index+1], certificate) || hasLocked
+			hasLocked = l.lockOrDeferChain(proposed[runStart:index+1], certificate) || hasLocked
 		}
 	}
+	var repeated []*evidence.Link
 	for index := len(proposed); index < len(certificate.Entries); index++ {
 		switch link := l.locked[certificate.Entries[index]]; {
 		case link == nil:
@@ -114,20 +115,31 @@ func (l *Ledger) applyCertificate(proposed []*evidence.Link, certificate *eviden
 				l.deliverChain([]*evidence.Link{link}, certificate)
 			}
 		case roster.EchoesIndex(certificate, index, link):
-			hasLocked = l.lockChain([]*evidence.Link{link}, certificate) || hasLocked
+			if l.lockChain([]*evidence.Link{link}, certificate) {
+				repeated = append(repeated, link)
+			}
 		}
 	}
-	return hasLocked
+	// A block can ask for both the echo and the confirmation of a link.
+	return hasLocked || slices.ContainsFunc(repeated, func(link *evidence.Link) bool { return l.locked[link.Ready.Digest] != nil })
 }
 
 // AbsorbLinks applies the certificates of verified links, in which a parent precedes
 // its child. It reports whether a link was delivered or locked, or has got a higher round.
 func (l *Ledger) AbsorbLinks(supplied []evidence.Delivery) (hasAdvanced bool) {
+	if hasAdvanced = l.absorbRuns(supplied, l.lockOrDeferChain); hasAdvanced {
+		l.replayBlocks()
+	}
+	return hasAdvanced
+}
+
+// absorbRuns passes each run of supplied that ends with an echo certificate to lockRun.
+func (l *Ledger) absorbRuns(supplied []evidence.Delivery, lockRun func([]*evidence.Link, *evidence.Certificate) bool) (hasAdvanced bool) {
 	// runs has, by sender, the links since the last certificate that took effect. A descendant's may be of a higher round.
 	runs := map[int][]*evidence.Link{}
 	l.longRuns.hasRefusedRun = false
 	for _, link := range supplied {
-		run, apply := runs[link.Ready.Sender], l.lockChain
+		run, apply := runs[link.Ready.Sender], lockRun
 		if len(run) > 0 && !chain.IsChild(link.Link, run[len(run)-1]) {
 			run = run[:0]
 		}
@@ -139,9 +151,6 @@ func (l *Ledger) AbsorbLinks(supplied []evidence.Delivery) (hasAdvanced bool) {
 			run, hasAdvanced = run[:0], true
 		}
 		runs[link.Ready.Sender] = run
-	}
-	if hasAdvanced {
-		l.replayBlocks()
 	}
 	return hasAdvanced
 }
@@ -184,7 +193,7 @@ func (l *Ledger) lockChain(links []*evidence.Link, certificate *evidence.Certifi
 	case len(added) > 0 && !l.admitsLocks(stream, sharedCount, added):
 		return false
 	case hasRival:
-		stream.recordReplacement(l.state.member, added[0].Ready.Height)
+		stream.recordReplacement(l.state, added[0].Ready.Height)
 		l.state.replacements = append(l.state.replacements, replacement{stream, added[0].Ready.Height})
 	}
 	count := l.replaceLocks(stream, sharedCount, added)

@@ -39,7 +39,8 @@ type senderLimits struct {
 // StartTerm gives a new relay what its predecessor has used or forfeited.
 func (v *Voter) StartTerm() {
 	for sender := range v.limits {
-		v.limits[sender].claimedUntil, v.limits[sender].restampDebt = 0, 0
+		limits := &v.limits[sender]
+		limits.claimedUntil, limits.restampDebt, limits.rivalRate = 0, 0, ratelimit.Bucket{}
 	}
 	for _, pending := range v.pending {
 		pending.isOfEarlierTerm = true
@@ -173,7 +174,7 @@ func (v *Voter) appendRivals(rivals []evidence.Delivery, block *wire.Block, send
 	if proposer == member.Self || !isOwed || hasSender {
 		return rivals
 	}
-	index := findBlockingLock(stream, block)
+	index := findBlockingLock(stream, block, isPrivileged)
 	if index < 0 {
 		return rivals
 	}
@@ -203,10 +204,11 @@ func estimateSupplySize(locks []evidence.Delivery) (size int64) {
 	return size
 }
 
-// findBlockingLock returns the index of a lock of stream that may conflict with an echo item of block, or -1.
-func findBlockingLock(stream *stream, block *wire.Block) int {
+// findBlockingLock returns the index of a lock of stream that may conflict with an echo item of block, or -1. No lock helps
+// a relay to a fresh link unless it isPrivileged.
+func findBlockingLock(stream *stream, block *wire.Block, isPrivileged bool) int {
 	for _, link := range block.Proposed {
-		if ready := link.Ready; ready.Sender == stream.sender && ready.Height > stream.delivered.Height {
+		if ready := link.Ready; isPrivileged && ready.Sender == stream.sender && ready.Height > stream.delivered.Height {
 			if index := stream.findRival(ready.Height, ready.Digest); index >= 0 || ready.Height == stream.delivered.Height+1 {
 				return index
 			}

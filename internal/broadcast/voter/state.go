@@ -4,6 +4,7 @@ package voter
 
 import (
 	"slices"
+	"time"
 
 	"github.com/hillcrest-clearing/quorate/evidence"
 	"github.com/hillcrest-clearing/quorate/internal/broadcast/commit"
@@ -21,6 +22,9 @@ type State struct {
 	held    *linkorder.Queue
 	// replacements are those since the last Voter.Run.
 	replacements []replacement
+	// handoverUntil is 0, or the end of the handover to relay.
+	relay         int
+	handoverUntil time.Duration
 	// Equivocations holds the proofs against senders.
 	Equivocations *Equivocations
 }

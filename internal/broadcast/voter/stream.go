@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/hillcrest-clearing/quorate/evidence"
-	"github.com/hillcrest-clearing/quorate/internal/broadcast/local"
 	"github.com/hillcrest-clearing/quorate/internal/wire"
 )
 
@@ -32,6 +31,7 @@ type stream struct {
 	// contestedHeight is the greatest height at which the member has met the certificates of conflicting links.
 	contestedHeight   uint64
 	rejectedFinishers []rejectedFinisher
+	reservation
 }
 
 type lockState struct {
@@ -43,10 +43,10 @@ type lockState struct {
 	confirmationDigest evidence.Digest
 }
 
-// recordReplacement pauses the echoes, except after the first replacement at the undelivered heights. Any change of relay can cause that.
-func (s *stream) recordReplacement(member *local.Member, height uint64) {
-	if s.replacedHeight > s.delivered.Height {
-		s.nextEchoAt = member.Now.Counter + member.GetStepTimeout()
+// recordReplacement pauses the echoes, except in a handover, and after the first replacement at the undelivered heights.
+func (s *stream) recordReplacement(state *State, height uint64) {
+	if s.replacedHeight > s.delivered.Height && !state.isInHandover() {
+		s.nextEchoAt = state.member.Now.Counter + state.member.GetStepTimeout()
 	}
 	s.replacedHeight, s.contestedHeight = max(s.replacedHeight, height), max(s.contestedHeight, height)
 }

@@ -221,7 +221,7 @@ func (v *Voter) tryEchoProposed(pending *pendingVote, run []*evidence.Link) bool
 	return isEchoed
 }
 
-// tryEchoAgain echoes a locked link in a round after its own. Only a privileged proposer may ask for that while the lock is young.
+// tryEchoAgain echoes a locked link in a round after its own. A young or reserved lock needs a privileged proposer.
 // No pause applies to an older lock, or the replacements of its descendants would keep it from its delivery.
 func (v *Voter) tryEchoAgain(pending *pendingVote, repetition wire.Repetition) bool {
 	member, block, stream := v.state.member, pending.block, v.state.streams[repetition.Sender]
@@ -230,7 +230,7 @@ func (v *Voter) tryEchoAgain(pending *pendingVote, repetition wire.Repetition) b
 	if index < 0 {
 		return stream.isDeliveredHead(repetition.Ready)
 	}
-	isYoung := member.Now.Counter < stream.lockStates[index].lockedAt+member.GetFinishingTimeout()
+	isYoung := stream.isReserved || member.Now.Counter < stream.lockStates[index].lockedAt+member.GetFinishingTimeout()
 	links := v.listChain(stream, index+1)
 	if isYoung && !isPrivileged && block.Header.Relay != member.Self {
 		stream.recordRejectedFinisher(rejectedFinisher{block.Header.Relay, links[index].Ready.Height})

@@ -1,18 +1,16 @@
 package sim
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
 	"github.com/hillcrest-clearing/quorate/evidence"
-	"github.com/hillcrest-clearing/quorate/internal/testkit/knownbug"
 	"github.com/hillcrest-clearing/quorate/internal/wire"
 )
 
 // measureHiddenStampsDelay returns the time until the delivery of a bulletin of size bytes, for which the relay has five hidden
 // certificates. It shows the next one to two honest members with each block of an honest member. The faulty members do not vote.
-func measureHiddenStampsDelay(t *testing.T, size int) time.Duration {
+func measureHiddenStampsDelay(t *testing.T, size int) (delay time.Duration, honestBlockCount int) {
 	t.Helper()
 	const stampCount = 5
 	a := startRelayAttack(t)
@@ -35,9 +33,10 @@ func measureHiddenStampsDelay(t *testing.T, size int) time.Duration {
 	}
 	var last wire.Message
 	a.observeTraffic = func(from *host, message wire.Message) {
-		if message.GetKind() == wire.KindBlock && from.isHonest() && message != last && len(stock) > 0 {
-			last = message
-			revealNext()
+		if message.GetKind() == wire.KindBlock && from.isHonest() && message != last {
+			if last, honestBlockCount = message, honestBlockCount+1; len(stock) > 0 {
+				revealNext()
+			}
 		}
 	}
 	revealNext()
@@ -45,18 +44,16 @@ func measureHiddenStampsDelay(t *testing.T, size int) time.Duration {
 	if !a.runUntil(10*time.Second, func() bool { return !sender.hasPendingBatch() }) {
 		t.Fatalf("%s has not delivered a bulletin of %d bytes within 10s", sender, size)
 	}
-	return a.elapsed - startedAt
+	return a.elapsed - startedAt, honestBlockCount
 }
 
 func TestHiddenStampsDelayASenderOnlyBriefly(t *testing.T) {
 	t.Parallel()
-	const maxDelay = 500 * time.Millisecond
-	if delay := measureHiddenStampsDelay(t, 4); delay > maxDelay {
-		t.Errorf("a small bulletin takes %s, expected at most %s", delay, maxDelay)
+	// One block collects the voters' locks, one has the highest echoed again, and one confirms it.
+	const maxDelay, maxBlockCount = 500 * time.Millisecond, 3
+	for _, size := range []int{4, evidence.MaxBodySize} {
+		if delay, blockCount := measureHiddenStampsDelay(t, size); delay > maxDelay || blockCount > maxBlockCount {
+			t.Errorf("%d bytes take %s and %d blocks, expected at most %s and %d", size, delay, blockCount, maxDelay, maxBlockCount)
+		}
 	}
-	var violation error
-	if delay := measureHiddenStampsDelay(t, evidence.MaxBodySize); delay > maxDelay {
-		violation = fmt.Errorf("a bulletin of %d bytes takes %s, expected at most %s", evidence.MaxBodySize, delay, maxDelay)
-	}
-	knownbug.ExpectFailure(t, "K200", violation)
 }
