@@ -65,12 +65,13 @@ func (n *Node) missesEnvelope(now time.Duration) bool {
 }
 
 // disputesEstimate reports whether this node refuses the group's estimate on its own evidence. If estimate misses
-// the envelope, either the counter or more than f sources are faulty, and only the node's source can blame the counter.
+// the envelope, either the counter or more than f sources are faulty, and only the node's source can blame the counter,
+// unless the peers' counters exclude that.
 func (n *Node) disputesEstimate(estimate Estimate, now time.Duration) bool {
 	offered, source, holdover := estimate.Project(now, n.config.Drift), n.getSourceInterval(now), &n.holdover
 	if n.computeEnvelopeGap(offered, now) > 0 {
 		isSourceCredible := n.hasRecentSample(now) && !holdover.isDisproved() && (!holdover.isCommon || !n.source.isSuspect)
-		if !isSourceCredible || computeGap(source, offered) > n.computeEnvelopeGap(source, now) {
+		if !isSourceCredible || computeGap(source, offered) > n.computeEnvelopeGap(source, now) || n.excludesCounterFault(offered, now) {
 			return true
 		}
 	}
@@ -93,5 +94,6 @@ func (n *Node) addToEnvelope(estimate Estimate, now time.Duration) bool {
 		}
 	}
 	n.trusted.envelope, n.trusted.leapRange = resolved.addEstimate(estimate, now, n.config.Drift), 0
+	n.comparison.addEstimate(estimate, now, n.config.Drift)
 	return isConsistent
 }

@@ -37,6 +37,7 @@ type member struct {
 	usedSlot   uint64
 	assessment assessment
 	clock      peerClock
+	counter    peerCounter
 	exchange   exchange
 	// lie is the offset of the member's reading in the newest adopted round, if that missed the round outside holdover, or zero.
 	lie offsetRange
@@ -58,6 +59,8 @@ type Node struct {
 	track     sourceTrack
 	holdover  holdover
 	trusted   trustedTime
+	// comparison outlasts the rounds, like trusted.knownTime.
+	comparison counterComparison
 	// stateVersion counts the changes of stateSummary.
 	stateSummary stateSummary
 	stateVersion uint64
@@ -124,6 +127,7 @@ func (n *Node) HandleTimer(now time.Duration) {
 		n.recordTimerDelay(now-n.nextTickAt, now)
 		n.nextTickAt = now + n.timing.tickInterval
 		n.advanceOmission(now)
+		n.advanceCounterComparison(now)
 		n.updateServedTime(now)
 		n.updateSuspectState(now)
 		n.updateQuorumRoundTrip(now)
@@ -187,10 +191,10 @@ func (n *Node) advanceState(now time.Duration) {
 func (n *Node) dropTimeState(now time.Duration) {
 	n.counterID = n.config.Random.Uint64() &^ flagMask
 	n.source, n.trusted, n.attempt = localSource{resetAt: now, pollPeriod: n.source.pollPeriod}, trustedTime{}, nil
-	n.omission, n.slowAttempt = omission{}, nil
+	n.omission, n.slowAttempt, n.comparison = omission{}, nil, counterComparison{}
 	for index := range n.members {
 		member := &n.members[index]
-		member.session, member.previousSession, member.clock = nil, nil, peerClock{}
+		member.session, member.previousSession, member.clock, member.counter = nil, nil, peerClock{}, peerCounter{}
 	}
 	n.restartSchedule(now)
 }

@@ -158,6 +158,7 @@ func (n *Node) handlePong(peer int, pong *PongMessage, now time.Duration) {
 	}
 	clock.pong, clock.pongAt, clock.roundTrip = pong, now, min(roundTrip, (clock.roundTrip+roundTrip)/2)
 	n.addPeerEstimate(clock, now)
+	n.recordPeerCounter(peer, pong.CounterID, pong.Counter-pong.HoldTime, pong.Counter, pong.Ping.Counter, now)
 	n.countOmissionPong(now)
 }
 

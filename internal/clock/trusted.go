@@ -100,9 +100,10 @@ func (n *Node) GetView() View {
 func (n *Node) adoptRound(round *evidence.Round, session *session, now time.Duration) {
 	estimate := NewEstimate(round.Interval, session.nonceAt, session.pathAt)
 	isBeforeArchive := round.Interval.Latest < session.floor
+	n.recordAnchorCounters(round, session, now)
 	if n.trusted.isDisputed && n.refutesEnvelope(round.Readings, round.Interval, session) {
-		// Only the current source decides, and not an earlier precise sample.
-		n.trusted.isDisputed = false
+		// Only the current source decides, and not an earlier precise sample or estimate.
+		n.trusted.isDisputed, n.comparison.estimate = false, Estimate{}
 	}
 	if isBeforeArchive || !n.isInLeap(now) && n.disputesEstimate(estimate, now) {
 		n.assessAgainstEnvelope(round.Bundle, session, now)

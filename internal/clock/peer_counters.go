@@ -1,0 +1,100 @@
+package clock
+
+import (
+	"slices"
+	"time"
+
+	"github.com/hillcrest-clearing/quorate/evidence"
+)
+
+// peerCounter tracks how far a peer's counter is ahead of this node's. The zero value has no measurement.
+type peerCounter struct {
+	counterID uint64
+	// newest is the measurement that began at measuredAt. hull covers all since the last of the previous period.
+	newest, hull offsetRange
+	measuredAt   time.Duration
+	// isContinuous is true if those are of one counter, and no two faults in turn fit between two of them.
+	isContinuous bool
+}
+
+// counterComparison carries the time forward on n-f counters. So it outlasts a fault of this node's counter, unlike the envelope.
+type counterComparison struct {
+	// estimate is zero, or the intersection of the adopted estimates, widened by the change of each period since.
+	estimate Estimate
+	// changes are the results of computeCounterChange for the two periods before the one that ends at periodEndsAt.
+	changes      [2]time.Duration
+	periodEndsAt time.Duration
+}
+
+func widenEstimate(estimate Estimate, margin time.Duration) Estimate {
+	return offsetRange{low: -margin, high: margin}.subtractFrom(estimate)
+}
+
+// recordPeerCounter takes two values of a peer's counter: first from after this node's value sentAt, and last from before now.
+func (n *Node) recordPeerCounter(peer int, counterID uint64, first, last, sentAt, now time.Duration) {
+	counter := &n.members[peer].counter
+	counter.isContinuous = counter.isContinuous && counterID == counter.counterID && now-counter.measuredAt < n.timing.pongLifetime
+	counter.counterID, counter.measuredAt = counterID, sentAt
+	// A fault between sentAt and now can invert the two bounds.
+	counter.newest = offsetRange{low: min(first-sentAt, last-now), high: max(first-sentAt, last-now)}
+	counter.hull = offsetRange{low: min(counter.hull.low, counter.newest.low), high: max(counter.hull.high, counter.newest.high)}
+}
+
+// recordAnchorCounters measures the counters in a large group, whose members have pongs of few peers.
+func (n *Node) recordAnchorCounters(round *evidence.Round, session *session, now time.Duration) {
+	for index := range round.Readings {
+		if reading := &round.Readings[index]; !n.isSmallGroup() && reading.HasInterval() && reading.Member != n.config.Self {
+			anchor := reading.Anchor
+			n.recordPeerCounter(reading.Member, anchor.CounterID&^flagMask, anchor.Counter, anchor.Counter, session.nonceAt, now)
+		}
+	}
+}
+
+// computeCounterChange bounds how far this node's counter has moved against the peers' in the current period, or returns
+// evidence.MaxCounter. It omits the f greatest changes: a fault shows at 2f+1 correct peers within two periods, and so at f+1 in one.
+func (n *Node) computeCounterChange(now time.Duration) time.Duration {
+	var changes []time.Duration
+	for index := range n.members {
+		if counter := &n.members[index].counter; counter.isContinuous && now-counter.measuredAt < n.timing.pongLifetime {
+			changes = append(changes, counter.hull.high-counter.hull.low)
+		}
+	}
+	slices.Sort(changes)
+	peerCount := n.config.Roster.GetAgreementSize() - 1
+	if peerCount == 0 || len(changes) < peerCount || changes[peerCount-1] > n.config.Roster.Limits.MaxReadingWidth {
+		return evidence.MaxCounter
+	}
+	return changes[peerCount-1]
+}
+
+// advanceCounterComparison starts a period once in each MaxRoundAge.
+func (n *Node) advanceCounterComparison(now time.Duration) {
+	comparison := &n.comparison
+	if now < comparison.periodEndsAt {
+		return
+	}
+	change := n.computeCounterChange(now)
+	if change == evidence.MaxCounter {
+		comparison.estimate = Estimate{}
+	} else if comparison.estimate != (Estimate{}) {
+		comparison.estimate = widenEstimate(comparison.estimate, change)
+	}
+	comparison.changes, comparison.periodEndsAt = [2]time.Duration{comparison.changes[1], change}, now+n.config.MaxRoundAge
+	for index := range n.members {
+		counter := &n.members[index].counter
+		counter.hull, counter.isContinuous = counter.newest, counter.counterID != 0
+	}
+}
+
+// addEstimate takes an adopted estimate, which can rest on pongs and rounds of the two previous periods.
+func (c *counterComparison) addEstimate(estimate Estimate, now time.Duration, drift Drift) {
+	c.estimate, _ = c.estimate.intersectEstimate(widenEstimate(estimate, c.changes[0]+c.changes[1]), now, drift)
+}
+
+// excludesCounterFault reports whether n-f counters have kept in step too closely for a fault of this
+// node's to explain the time offered. After such a fault it can be true until the next measurements.
+func (n *Node) excludesCounterFault(offered evidence.Interval, now time.Duration) bool {
+	estimate := n.comparison.estimate
+	return estimate != Estimate{} && n.trusted.leapRange == 0 &&
+		computeGap(estimate.Project(now, n.config.Drift), offered) > n.computeCounterChange(now)
+}
