@@ -3,6 +3,7 @@ package store
 import (
 	"cmp"
 	"errors"
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -10,12 +11,21 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/hillcrest-clearing/quorate/evidence"
-	"github.com/hillcrest-clearing/quorate/internal/testkit/knownbug"
 )
 
-// The set-up bypasses listCandidates, which in the fourth release also returned the files of an own store.
 func TestStoreThatHasAdoptedOwnFilesIsReadInOrder(t *testing.T) {
 	t.Parallel()
+	for _, isCaughtUp := range []bool{true, false} {
+		t.Run(fmt.Sprint("caught up before the upgrade ", isCaughtUp), func(t *testing.T) {
+			t.Parallel()
+			requireOrderAfterOwnFiles(t, isCaughtUp)
+		})
+	}
+}
+
+// requireOrderAfterOwnFiles bypasses listCandidates, which in the fourth release also returned the files of an own store.
+func requireOrderAfterOwnFiles(t *testing.T, isCaughtUp bool) {
+	t.Helper()
 	f := &adoptionFixture{workload: newWorkload(0), t: t, fs: vfs.NewMem()}
 	links := generateLateLinks(0)
 	slices.SortFunc(links, func(left, right evidence.Delivery) int { return cmp.Compare(left.Ready.Time, right.Ready.Time) })
@@ -35,12 +45,17 @@ func TestStoreThatHasAdoptedOwnFilesIsReadInOrder(t *testing.T) {
 		return link.Ready.Height <= heads[link.Ready.Sender].Height
 	})
 	requireNoError(t, store.Commit([]Write{{Deliveries: remaining, IsSnapshot: store.NeedsSnapshot()}}))
-	requireNoError(t, store.Close())
+	if isCaughtUp {
+		requireNoError(t, store.Close())
+		store = openRetainingStore(t, f.fs, testRetention)
+	} else {
+		requireNoError(t, store.EndCatchUp())
+	}
 
-	stored, err := readStream(openRetainingStore(t, f.fs, testRetention), StreamOptions{})
+	stored, err := readStream(store, StreamOptions{})
 	requireNoError(t, err)
 	if expectedCount := len(f.model.listRecords(Filter{})); len(stored) != expectedCount {
 		t.Fatalf("the stream has %d records, expected %d", len(stored), expectedCount)
 	}
-	knownbug.ExpectFailure(t, "F525", compareRecords(stored, sortByInterval(stored)))
+	requireNoError(t, compareRecords(stored, sortByInterval(stored)))
 }

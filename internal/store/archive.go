@@ -58,6 +58,8 @@ type archive struct {
 	isHeadConfirmed []bool
 	// hasCheckedRevisions is false while checkRevisions is due.
 	hasCheckedRevisions atomic.Bool
+	// hasCheckedOwnPrefix is true once markOwnPrefix has succeeded after the catch-up.
+	hasCheckedOwnPrefix atomic.Bool
 }
 
 // openArchive returns the archive as of the checkpoint of m.

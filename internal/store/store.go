@@ -219,6 +219,7 @@ func (s *Store) recoverState(prepare func(*archive) error) (state State, err err
 	s.updateLineage(&loaded, start)
 	archive.progress.salts = loaded.salts.addSalt(historySalt{firstOrdinal: archive.progress.linkCount, value: s.historySalt})
 	archive.progress.unsortedEnd = min(archive.progress.unsortedEnd, archive.progress.linkCount)
+	_ = archive.markOwnPrefix() // EndCatchUp repeats it.
 	// No read sees links before they are durable.
 	isDurable := !start.mayHaveUnsyncedLinks && (s.archive == nil || !s.archive.lacksLastFrame)
 	if prepare != nil {
