@@ -162,6 +162,13 @@ func (c *cluster) closeFirstEpoch(last evidence.Delivery, renewedNames ...string
 	}
 }
 
+// removeFileAndIndex leaves the archive of h as it was before the node wrote the file at path.
+func (c *cluster) removeFileAndIndex(h *host, path string) {
+	c.t.Helper()
+	indexPath := h.disk.PathJoin(h.disk.PathDir(path), ".index", h.disk.PathBase(path)+".idx")
+	c.requireNoError(errors.Join(h.disk.Remove(path), h.disk.Remove(indexPath)))
+}
+
 // archiveLinksUpToARun gives h the files of all links but the last, which has the only certificate above sequence 19.
 func (c *cluster) archiveLinksUpToARun(h *host, links []evidence.Delivery) {
 	c.t.Helper()
@@ -170,7 +177,7 @@ func (c *cluster) archiveLinksUpToARun(h *host, links []evidence.Delivery) {
 		links[index].Certificate = nil
 	}
 	c.archiveLinksAcrossRuns(h, links)
-	c.requireNoError(h.disk.Remove(listOldFiles(h, 29)[0]))
+	c.removeFileAndIndex(h, listOldFiles(h, 29)[0])
 }
 
 // archiveLinksAcrossRuns is archiveLinks with files of four links, which can end inside a run like those of the third release.

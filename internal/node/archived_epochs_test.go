@@ -3,6 +3,8 @@ package node
 import (
 	"errors"
 	"fmt"
+	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -43,6 +45,29 @@ func TestRestoredGroupAdoptsTheEpochOfALaterArchiveFile(t *testing.T) {
 	c.archiveSecondEpoch(c.hosts[3])
 	c.startRestoredNodes()
 	c.requireLosses(c.hosts, 4)
+}
+
+// Each file is the newest of its epoch. That of epoch 2 is the only one, and is of a release that has not recorded the rosters.
+func TestRestoredGroupWaitsForTheMissingNewestFileOfAnEpoch(t *testing.T) {
+	t.Parallel()
+	for _, prefix := range []string{"/epoch-1-", "/epoch-2-"} {
+		t.Run(prefix[1:], func(t *testing.T) {
+			t.Parallel()
+			c := newCluster(t, 4)
+			archiving := c.hosts[3]
+			c.archiveSecondEpoch(archiving)
+			paths := listExportFiles(archiving.disk, testArchiveDirectory)
+			path := slices.Max(slices.DeleteFunc(paths, func(path string) bool { return !strings.Contains(path, prefix) }))
+			c.requireNoError(archiving.disk.Rename(path, "/moved"))
+			c.requireNoError(archiving.disk.RemoveAll(filepath.Join(path, "../../ROSTERS")))
+			c.startRestoredNodes()
+			c.waitUntil("a report of the missing file", func() bool {
+				return strings.Contains(fmt.Sprint(archiving.history.GetStats().RetentionError), path[strings.LastIndex(path, "_"):])
+			})
+			c.requireNoError(archiving.disk.Rename("/moved", path))
+			c.requireLosses(c.hosts, 4)
+		})
+	}
 }
 
 // A restore under a release with three phases has undone the closing, and the group has delivered the sequences 4 to 6 in epoch 1.

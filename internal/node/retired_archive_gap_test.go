@@ -97,7 +97,7 @@ func TestRetiredEpochKeepsIntactFilesBesideAForgedRun(t *testing.T) {
 		forged[index].Certificate = nil
 	}
 	c.archiveLinks(c.hosts[3], forged)
-	c.requireNoError(c.hosts[3].disk.Remove(listOldFiles(c.hosts[3], 11)[0]))
+	c.removeFileAndIndex(c.hosts[3], listOldFiles(c.hosts[3], 11)[0])
 	c.archiveLinks(c.hosts[3], links)
 	c.closeFirstEpoch(links[29], "node-1", "node-2")
 	c.startRestoredNodes()

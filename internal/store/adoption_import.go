@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"math"
 	"slices"
 
 	"github.com/hillcrest-clearing/quorate/evidence"
@@ -63,16 +64,18 @@ func (d *adopter) importFiles(ctx context.Context) (hasAdvanced bool, err error)
 func (d *adopter) startImport(ctx context.Context) (*fileImport, error) {
 	files, err := d.listAllFiles()
 	importedFiles, linkCount := d.store.retention.importedFiles, d.writer.archive.getLinkCount()
-	if err != nil || !slices.ContainsFunc(files, func(file periodfile.File) bool {
+	hasNewFile := slices.ContainsFunc(files, func(file periodfile.File) bool {
 		isWrittenSince := importedFiles != nil && !file.IsReference() && file.End <= linkCount
 		return !importedFiles[file] && !isWrittenSince
-	}) {
-		d.store.retention.offer.Store(nil)
-		return nil, err
-	} else if d.PrecedesRecovery || d.IsGroupIntact == nil || !d.IsGroupIntact() {
-		if err := d.files.CheckContinuity(periodfile.Span{First: linkCount, End: d.computeEndOrdinal()}); err != nil {
+	})
+	if err == nil && (hasNewFile || importedFiles == nil) && (d.PrecedesRecovery || d.IsGroupIntact == nil || !d.IsGroupIntact()) {
+		if err := d.checkUpperFiles(linkCount); err != nil {
 			return nil, fmt.Errorf("import archive files: %w", err)
 		}
+	}
+	if err != nil || !hasNewFile {
+		d.store.retention.offer.Store(nil)
+		return nil, err
 	}
 	r := &fileImport{adopter: d, listedFiles: files, tips: d.store.GetHeads()}
 	tracedFiles, err := d.traceProvenFiles(ctx, files)
@@ -81,6 +84,26 @@ func (d *adopter) startImport(ctx context.Context) (*fileImport, error) {
 	}
 	r.queueFiles(tracedFiles)
 	return r, nil
+}
+
+// checkUpperFiles returns a periodfile.ErrMissing if a missing file has links above the heads, and within Ends.
+func (d *adopter) checkUpperFiles(linkCount uint64) error {
+	inventory, err := d.files.ListInventory(false)
+	if err != nil {
+		return err
+	}
+	self := d.store.self
+	if err := inventory.CheckContinuity(periodfile.Span{First: linkCount, End: d.computeEndOrdinal()}); err != nil || self == NoMember {
+		return err
+	}
+	ownSpan := periodfile.Span{First: d.store.GetHead(self).Height, End: math.MaxUint64} // There, an ordinal is the height less one.
+	if d.Ends != nil {
+		ownSpan.End = d.Ends[self].Height
+	}
+	if inventory, err = d.files.ListInventory(true); err != nil {
+		return err
+	}
+	return inventory.CheckContinuity(ownSpan)
 }
 
 // selectUpperFiles returns those of files that may have a link above the heads. Another store may have ordered its links otherwise.

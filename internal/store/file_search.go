@@ -34,8 +34,9 @@ type fileSearch struct {
 	chains map[*searchedFile]map[int][]evidence.Delivery
 	// restoredSpans has the results of ensureFile.
 	restoredSpans []periodfile.Span
-	// unfound encloses the ordinals of the links that the store has had, and that no file has supplied.
-	unfound periodfile.Span
+	// unfound and unfoundLost enclose the ordinals of the links that no file has supplied, with and without a row.
+	// The store may have crossed the latter as a hole, and then has written no file for them.
+	unfound, unfoundLost periodfile.Span
 	// unknownCause is the first failure of a read whose outcome is ReadUnknown.
 	unknownCause error
 }
@@ -89,15 +90,8 @@ func (s *Store) searchFiles(ctx context.Context, holes holeSet) error {
 	if f.restoredCount > 0 {
 		f.writer.archive.reindexRestoredLinks()
 	}
-	if err == nil && f.unfound.End > 0 && (s.parent == nil || s.parent.suffix != ownStoreSuffix) { // A missing file may have them.
-		if err = f.files.CheckContinuity(f.unfound); err == nil {
-			var currentFiles []periodfile.File
-			if currentFiles, err = lister.listAllFiles(); err == nil && slices.ContainsFunc(currentFiles, func(file periodfile.File) bool {
-				return file.First < f.unfound.End && f.unfound.First < file.End && !slices.Contains(files, file)
-			}) {
-				err = errors.New("an archive file has appeared during the search")
-			}
-		}
+	if err == nil && f.unfound.End+f.unfoundLost.End > 0 {
+		err = f.checkMissingFiles(lister, files)
 	}
 	if err = cmp.Or(ctx.Err(), err, f.unknownCause); err != nil {
 		return fmt.Errorf("search the archive files for damaged links: %w", err)
@@ -126,16 +120,34 @@ func (f *fileSearch) repairHole(ctx context.Context, hole Hole) error {
 	return nil
 }
 
-// recordUnfoundLink omits a link without a row: the store may have crossed it as a hole, and then has written no file for it.
 func (f *fileSearch) recordUnfoundLink(sender int, height uint64) error {
 	stored, err := f.findRow(sender, height)
-	if err != nil || stored.isLost() {
+	if err != nil {
 		return err
-	} else if f.unfound.End == 0 {
-		f.unfound.First = stored.ordinal
 	}
-	f.unfound = periodfile.Span{First: min(f.unfound.First, stored.ordinal), End: max(f.unfound.End, stored.ordinal+1)}
+	span := &f.unfound
+	if stored.isLost() {
+		span = &f.unfoundLost
+	}
+	includeOrdinals(span, stored.ordinal, stored.ordinal+1)
 	return nil
+}
+
+// checkMissingFiles returns an error if a file outside searchedFiles may have an unfound link.
+func (f *fileSearch) checkMissingFiles(lister *adopter, searchedFiles []periodfile.File) error {
+	inventory, err := f.files.ListInventory(f.store.parent != nil && f.store.parent.suffix == ownStoreSuffix)
+	if err != nil {
+		return err
+	} else if err := cmp.Or(inventory.CheckContinuity(f.unfound), inventory.CheckNamedFiles(f.unfoundLost)); err != nil {
+		return err
+	}
+	currentFiles, err := lister.listAllFiles()
+	if slices.ContainsFunc(currentFiles, func(file periodfile.File) bool {
+		return (file.OverlapsSpan(f.unfound) || file.OverlapsSpan(f.unfoundLost)) && !slices.Contains(searchedFiles, file)
+	}) {
+		return errors.New("an archive file has appeared during the search")
+	}
+	return err
 }
 
 // storeLinks writes the period files of the removed ones of links again, and repairs the others.

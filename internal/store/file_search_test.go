@@ -2,6 +2,7 @@ package store
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -36,18 +37,27 @@ func requireRepairFromFiles(t *testing.T, store *Store, load *workload) {
 	checkUnorderedReads(t, store, load.model)
 }
 
+var damagedPrefixes = map[string][]string{"records": {archivePrefix}, "records and rows": {archivePrefix, rowsPrefix}}
+
+// createDamagedHistory returns a closed store with period files of all links, whose files with prefixes are truncated.
+func createDamagedHistory(t *testing.T, prefixes []string) (*workload, vfs.FS, Retention) {
+	t.Helper()
+	load, fs, retention := newWorkload(1), vfs.NewMem(), testRetention
+	retention.LocalDuration = 0
+	store := openRetainingStore(t, fs, retention)
+	load.commitAndArchive(t, store, 10)
+	load.archiveEverything(t, store)
+	requireNoError(t, errors.Join(store.writer.Load().writeCheckpoint(nil), store.Close()))
+	truncateFiles(t, fs, listTestFiles(t, fs, prefixes...)...)
+	return load, fs, retention
+}
+
 func TestDamagedLocalLinksAreRepairedFromTheirPeriodFiles(t *testing.T) {
 	t.Parallel()
-	for name, prefixes := range map[string][]string{"records": {archivePrefix}, "records and rows": {archivePrefix, rowsPrefix}} {
+	for name, prefixes := range damagedPrefixes {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			load, fs, retention := newWorkload(1), vfs.NewMem(), testRetention
-			retention.LocalDuration = 0
-			store := openRetainingStore(t, fs, retention)
-			load.commitAndArchive(t, store, 10)
-			load.archiveEverything(t, store)
-			requireNoError(t, errors.Join(store.writer.Load().writeCheckpoint(nil), store.Close()))
-			truncateFiles(t, fs, listTestFiles(t, fs, prefixes...)...)
+			load, fs, retention := createDamagedHistory(t, prefixes)
 			requireRepairFromFiles(t, openRetainingStore(t, fs, retention), load)
 		})
 	}
@@ -55,21 +65,26 @@ func TestDamagedLocalLinksAreRepairedFromTheirPeriodFiles(t *testing.T) {
 
 func TestSearchWaitsForAMissingFile(t *testing.T) {
 	t.Parallel()
-	load, fs, retention := newWorkload(1), vfs.NewMem(), testRetention
-	retention.LocalDuration = 0
-	store := openRetainingStore(t, fs, retention)
-	load.commitAndArchive(t, store, 10)
-	load.archiveEverything(t, store)
-	requireNoError(t, errors.Join(store.writer.Load().writeCheckpoint(nil), store.Close()))
-	truncateFiles(t, fs, listTestFiles(t, fs, archivePrefix)...)
-	path := listPeriodFiles(fs)[1]
-	requireNoError(t, fs.Rename(path, "/moved"))
-	store = openRetainingStore(t, fs, retention)
-	listAllDamage(t, store, load.model.deliveries)
-	_, err := store.RepairFromFiles(t.Context())
-	requireMissingFile(t, err, path)
-	requireNoError(t, fs.Rename("/moved", path))
-	requireRepairFromFiles(t, store, load)
+	for name, prefixes := range damagedPrefixes {
+		for _, isNewest := range []bool{false, true} {
+			t.Run(fmt.Sprint(name, ", newest ", isNewest), func(t *testing.T) {
+				t.Parallel()
+				load, fs, retention := createDamagedHistory(t, prefixes)
+				paths := listPeriodFiles(fs)
+				path := paths[1]
+				if isNewest {
+					path = paths[len(paths)-1]
+				}
+				requireNoError(t, fs.Rename(path, "/moved"))
+				store := openRetainingStore(t, fs, retention)
+				listAllDamage(t, store, load.model.deliveries)
+				_, err := store.RepairFromFiles(t.Context())
+				requireMissingFile(t, err, path)
+				requireNoError(t, fs.Rename("/moved", path))
+				requireRepairFromFiles(t, store, load)
+			})
+		}
+	}
 }
 
 func TestDamagedPeriodFileIsRepairedFromFilesInAnotherOrder(t *testing.T) {

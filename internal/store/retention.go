@@ -251,7 +251,7 @@ func (s *Store) archiveWithWriter(ctx context.Context, now evidence.Time, fetch 
 		return nil
 	}
 	writer.archive.recheckKeptFiles()
-	err := selectError(archiver.scrubFiles(ctx), archiver.restoreFiles(ctx), archiver.limitCutTimes(now))
+	err := selectError(archiver.files.RecordRosters(), archiver.scrubFiles(ctx), archiver.restoreFiles(ctx), archiver.limitCutTimes(now))
 	for hasAdvanced := true; hasAdvanced; {
 		isCopied, copyError := archiver.copyNextFile(ctx, now)
 		isRemoved, removeError := archiver.removeNextCut(ctx, now)

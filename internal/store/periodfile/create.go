@@ -77,5 +77,6 @@ func (d *Directory) Create() error {
 	} else if err := CheckRoot(d.fs, filepath.Dir(d.path), d.rosters); err != nil {
 		return err
 	}
+	d.hasRosters.Store(false)
 	return disk.CreateDirectory(d.fs, d.path)
 }

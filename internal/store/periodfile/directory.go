@@ -6,7 +6,8 @@
 //	GROUP/TIME-ID.rN_FIRST-END.export  revision N of that file or of a part of it, with earlier release times
 //	GROUP/ID_FIRST-END.lost            an empty file for links that a recovery has declared lost
 //	GROUP/NAME@DIRECTORY               a reference to a file of an earlier store
-//	GROUP/.index/NAME.idx              a cache of the offsets of that file's segments
+//	GROUP/.index/NAME.idx              a cache of the offsets of that file's segments, and the record that it exists
+//	ROSTERS                            the rosters of a later epoch than the first
 //	superseded/NAME.ID                 files that were damaged or duplicates, lacked release times, or are of a discarded delivery order
 //
 // On a disk.WriteOnceFS, such a file stays in its group, and a tombstone hides it.
@@ -25,6 +26,7 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"sync/atomic"
 
 	"github.com/hillcrest-clearing/quorate/evidence"
 	"github.com/hillcrest-clearing/quorate/internal/disk"
@@ -46,7 +48,7 @@ func (s Span) ContainsSpan(other Span) bool { return s.First <= other.First && o
 // OverlapsSpan reports whether s and other share an ordinal.
 func (s Span) OverlapsSpan(other Span) bool { return max(s.First, other.First) < min(s.End, other.End) }
 
-const exportExtension, lossExtension = ".export", ".lost"
+const exportExtension, lossExtension, indexExtension = ".export", ".lost", ".idx"
 
 func (s Span) formatNumbers() string { return fmt.Sprintf("%012d-%012d", s.First, s.End) }
 
@@ -86,7 +88,7 @@ func (f File) IsDuplicate(other File) bool {
 }
 
 // Directory is the files of one store. It is safe for concurrent use,
-// with one caller of Create, WriteFile and SupersedeFile at a time.
+// with one caller of Create, RecordRosters, WriteFile and SupersedeFile at a time.
 type Directory struct {
 	// MustKeep is nil, or reports whether neither WriteFile nor SupersedeFile may move file aside. Set it before any other call.
 	MustKeep func(file File) bool
@@ -100,6 +102,8 @@ type Directory struct {
 	groupSize uint64
 	// replaceMutex hides from ReadSegment the moment between a file and its replacement.
 	replaceMutex sync.RWMutex
+	// hasRosters is true from a successful RecordRosters until Create finds the directory missing.
+	hasRosters atomic.Bool
 }
 
 // NewDirectory returns the directory at path. It does no I/O.
@@ -115,7 +119,7 @@ func (d *Directory) getGroupPath(ordinal uint64, names ...string) string {
 }
 
 func (d *Directory) getIndexPath(file File) string {
-	return d.getGroupPath(file.First, indexDirectoryName, file.Name+".idx")
+	return d.getGroupPath(file.First, indexDirectoryName, file.Name+indexExtension)
 }
 
 // listFiles returns the files of ordinal's group, in ascending order and the latest revision first. It fails if the

@@ -1,9 +1,9 @@
 package periodfile
 
 import (
-	"context"
 	"errors"
 	"fmt"
+	"math"
 	"path/filepath"
 	"slices"
 	"strconv"
@@ -18,9 +18,11 @@ type LaterEpoch struct {
 	Rosters *evidence.RosterFile
 	// Description names the file in a message.
 	Description string
+	// hasLinks is false if the directory has only its rosters.
+	hasLinks bool
 }
 
-// HasLaterFile reports whether d has a file with an ordinal of at least linkCount, or ListLaterEpochs a result for timeFloor.
+// HasLaterFile reports whether d has a file with an ordinal of at least linkCount, or ListLaterEpochs a result with links for timeFloor.
 // An unreadable directory shows no file.
 func (d *Directory) HasLaterFile(linkCount uint64, timeFloor evidence.Time) bool {
 	groupNames, _ := d.fs.List(d.path)
@@ -28,7 +30,7 @@ func (d *Directory) HasLaterFile(linkCount uint64, timeFloor evidence.Time) bool
 		return true
 	}
 	epochs, _ := d.ListLaterEpochs(timeFloor)
-	return len(epochs) > 0
+	return slices.ContainsFunc(epochs, func(later LaterEpoch) bool { return later.hasLinks })
 }
 
 func (d *Directory) hasOrdinalFrom(groupName string, ordinal uint64) bool {
@@ -99,23 +101,38 @@ func (d *Directory) readTimeFloor() (timeFloor evidence.Time, _ error) {
 }
 
 // readLaterEpoch reads up to the first file with intact rosters, since all files of a Directory have the same.
-func (d *Directory) readLaterEpoch() (found LaterEpoch, _ error) {
+func (d *Directory) readLaterEpoch() (LaterEpoch, error) {
 	for first := uint64(0); ; {
 		files, err := d.ListLaterFiles(first)
-		if err != nil || len(files) == 0 {
+		if err != nil {
 			return LaterEpoch{}, err
+		} else if len(files) == 0 {
+			return d.readRecordedEpoch()
 		}
 		for _, file := range files {
-			err := parseFile(context.Background(), d.fs, d.getFilePath(file), func(input *fileInput) (err error) {
-				found.Rosters, err = d.rosters.ReadLaterRosters(input)
-				return err
-			})
-			if found.Description = d.DescribeFile(file); err == nil {
-				return found, nil
+			rosters, err := d.readLaterRosters(d.getFilePath(file))
+			if err == nil {
+				return LaterEpoch{Rosters: rosters, Description: d.DescribeFile(file), hasLinks: true}, nil
 			} else if !errors.Is(err, ErrInvalid) {
-				return LaterEpoch{}, fmt.Errorf("%s: %w", found.Description, err)
+				return LaterEpoch{}, fmt.Errorf("%s: %w", d.DescribeFile(file), err)
 			}
 		}
 		first = d.ComputeGroupEnd(files[0].First)
 	}
+}
+
+// readRecordedEpoch reads the result of RecordRosters. Without one, it fails if a period file is missing.
+func (d *Directory) readRecordedEpoch() (LaterEpoch, error) {
+	path := filepath.Join(d.path, rostersName)
+	rosters, err := d.readLaterRosters(path)
+	if err == nil {
+		return LaterEpoch{Rosters: rosters, Description: "archive file " + path}, nil
+	} else if !errors.Is(err, ErrInvalid) && ignoreAbsence(err) != nil {
+		return LaterEpoch{}, fmt.Errorf("archive file %s: %w", path, err)
+	}
+	inventory := &Inventory{}
+	if err := inventory.addDirectory(d, true); err != nil {
+		return LaterEpoch{}, err
+	}
+	return LaterEpoch{}, inventory.CheckNamedFiles(Span{End: math.MaxUint64})
 }

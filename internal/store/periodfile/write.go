@@ -128,6 +128,7 @@ func (d *Directory) installFile(path string, file File, existing []File) error {
 		if _, err := d.rebuildIndex(file); err != nil {
 			return err
 		}
+		_ = disk.SyncDirectory(d.fs, d.getGroupPath(file.First, indexDirectoryName)) // The index is optional, as in rebuildIndex.
 	}
 	// Even a damaged or stale file can have the only copy of a link, so each stays until file is durable and has been read back.
 	for _, other := range existing {
@@ -167,7 +168,7 @@ func (d *Directory) moveFileAside(file File) error {
 	if err := disk.CreateDirectory(d.fs, directory); err != nil {
 		return err
 	}
-	_ = d.fs.Remove(d.getIndexPath(file)) // A stale index fails its checksums.
+	_ = d.fs.Remove(d.getIndexPath(file)) // An Inventory would miss the file.
 	target := filepath.Join(directory, file.Name+"."+generateWriteID())
 	if err := d.fs.Rename(d.getGroupPath(file.First, file.Name), target); err != nil {
 		return err
