@@ -2,12 +2,16 @@ package node
 
 import (
 	"fmt"
+	"os"
+	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/hillcrest-clearing/quorate/evidence"
 	"github.com/hillcrest-clearing/quorate/internal/history"
+	"github.com/hillcrest-clearing/quorate/internal/reconfig"
 	"github.com/hillcrest-clearing/quorate/internal/testkit/knownbug"
 	"github.com/hillcrest-clearing/quorate/internal/testkit/testroster"
 )
@@ -220,4 +224,38 @@ func TestRestoredGroupKeepsTheLinksThatAFileProvesBeforeALostOne(t *testing.T) {
 		return err == nil || history.IsLoss(err)
 	})
 	knownbug.ExpectFailure(t, "K255", err)
+}
+
+// waitForUnconfirmedRecord waits until h has written the bulletin with sequence to its directory of unretained links.
+func (c *cluster) waitForUnconfirmedRecord(h *host, sequence uint64) {
+	c.t.Helper()
+	c.waitUntil(fmt.Sprint("a copy of sequence ", sequence), func() bool {
+		paths, _ := filepath.Glob(filepath.Join(h.settings.DataDirectory, reconfig.UnretainedDirectoryName, "*.jsonl"))
+		return slices.ContainsFunc(paths, func(path string) bool {
+			lines, _ := os.ReadFile(path)
+			return strings.Contains(string(lines), fmt.Sprintf(`"sequence":%d,`, sequence))
+		})
+	})
+}
+
+// The links of the sequences 20 to 27 are intact. The file with the rest of their run is the last one, or later ones follow it.
+func TestRestoredNodeWritesOutIntactLinksWhoseCertificateIsLost(t *testing.T) {
+	t.Parallel()
+	for _, linkCount := range []int{30, 45} {
+		t.Run(fmt.Sprint(linkCount, " links"), func(t *testing.T) {
+			t.Parallel()
+			c := newCluster(t, 4)
+			archiving := c.hosts[3]
+			links, _ := c.buildLongChain(linkCount)
+			for index := 20; index < 29; index++ {
+				links[index].Certificate = nil
+			}
+			c.archiveLinksAcrossRuns(archiving, links)
+			c.giveUpFile(archiving, listOldFiles(archiving, 29)[0])
+			c.startRestoredNodes()
+			for sequence := uint64(20); sequence <= 27; sequence++ {
+				c.waitForUnconfirmedRecord(archiving, sequence)
+			}
+		})
+	}
 }

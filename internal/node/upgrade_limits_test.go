@@ -56,6 +56,7 @@ func TestUpgradeWithoutAMemberDeliversNoRivalOfItsBulletin(t *testing.T) {
 	t.Parallel()
 	c, deliveries := startWithTwoReadyEntries(t, "node-3")
 	c.waitForRecovery(c.hosts[:lateMember]...)
+	c.waitForUnconfirmedRecord(c.hosts[0], 1)
 	late := c.hosts[lateMember]
 	c.startWithWrite(late, store.Write{Deliveries: deliveries})
 	c.waitForRecovery(late)

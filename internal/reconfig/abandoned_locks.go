@@ -2,11 +2,14 @@ package reconfig
 
 import (
 	"cmp"
+	"context"
+	"errors"
 	"fmt"
 	"io"
 	"slices"
 
 	"github.com/hillcrest-clearing/quorate/evidence"
+	"github.com/hillcrest-clearing/quorate/internal/history"
 	"github.com/hillcrest-clearing/quorate/internal/textfile"
 )
 
@@ -31,4 +34,33 @@ func (u Unretained) WriteLocks(roster *evidence.Roster, locks []evidence.Deliver
 		}
 		return nil
 	})
+}
+
+// writeUnprovenLinks applies WriteLocks to the intact links of runs whose certificate part has lost with a later link.
+func (u Unretained) writeUnprovenLinks(part *history.Part, runs [][]linkRun) (paths []string, failure error) {
+	reader := part.Store.NewLinkReader()
+	var unproven []evidence.Delivery
+	writeChain := func() {
+		path, err := u.WriteLocks(part.File.Roster, unproven)
+		if unproven, failure = nil, errors.Join(failure, err); err == nil && path != "" {
+			paths = append(paths, path)
+		}
+	}
+	for member := range runs {
+		for _, run := range runs[member] {
+			for height := run.afterHeight; height < run.lastHeight; {
+				switch link, err := reader.ReadLink(context.Background(), member, height+1); {
+				case err != nil:
+					writeChain()
+					height, _ = skipUnreadLinks(part.Store, member, height) // findStoredRuns has reported the error.
+				case link.Certificate == nil:
+					unproven, height = append(unproven, link), height+1
+				default:
+					unproven, height = nil, height+1
+				}
+			}
+			writeChain()
+		}
+	}
+	return paths, failure
 }

@@ -81,6 +81,10 @@ func (u Unretained) ExportTail(part *history.Part, retained []evidence.Position,
 			paths = append(paths, path+".export")
 		}
 	}
+	if errors.Is(readError, errUnreadableLinks) {
+		unprovenPaths, writeError := u.writeUnprovenLinks(part, listUnretainedRuns(part, retained, losses))
+		paths, err = append(paths, unprovenPaths...), errors.Join(err, writeError)
+	}
 	return paths, cmp.Or(err, readError)
 }
 
