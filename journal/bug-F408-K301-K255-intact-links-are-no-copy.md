@@ -25,7 +25,7 @@ The objection in [K60](bug-K60-stored-order-is-kept.md) dates from before chains
 
 ## K255: open
 
-A file of an earlier release can end inside a run. It proves its last links with trailing ones that have no payload. This round traced what keeping them takes, and built none of it:
+A file of an earlier release can end inside a run. It proves its last links with trailing ones that have no payload. Keeping them takes this, as a [prototype](bug-K255-run-that-ends-in-a-lost-file.md) has confirmed:
 
 - Each member must store the links without payloads, since every proof, export and archive file of the kept bulletins needs them. A lost row has no record.
 - The engine's catch-up, closed epochs, older stores and repairs must accept such links from a peer. All refuse them, so that needs a staged change of the protocol.

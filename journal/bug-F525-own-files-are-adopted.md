@@ -9,3 +9,19 @@
 **Cost.** Outside a restore, the node fetches those links from its peers.
 
 **Test.** `TestFilesOfAnOwnStoreAreImportedAndNotAdopted`.
+
+## Stores that the fourth release has filled
+
+Such a store kept its order. Its rows show it: the first `k` links are all of its member, and another sender's first batch is late for the last of them.
+A binary search finds `k` at each start and after the first catch-up, and raises `unsortedEnd`, so that reads take the late links first. Cursors stay valid.
+
+| Option | Verdict |
+| --- | --- |
+| Look for references to an `-own` directory | A repair or a revision replaces them, and the archive may not be mounted. |
+| Mark every such prefix, without the test for a late link | A group with one publisher would read its whole history on the slower path. |
+
+**Cost.** A start of a node with an archive reads about `log2(k)` rows, and one index entry for each member.
+
+**Limit.** A node that is upgraded during that catch-up serves its own links first until it is live.
+
+**Test.** `TestStoreThatHasAdoptedOwnFilesIsReadInOrder`.

@@ -11,6 +11,6 @@ Checking all ordinals was the other option. It would wait for skipped links and 
 
 **Cost.** One more listing for each search that leaves a link unfound. The node repeats the search while the file is missing and no peer supplies the link.
 
-**Limits.** A link whose row is lost too causes no wait, since it looks like a crossed hole. The reported name starts at the damaged link, which may be inside the missing file.
+**Limits.** A link whose row is lost too looks like a crossed hole, so it causes a wait only if an index names its file. The reported name starts at the damaged link, which may be inside the missing file.
 
 **Test.** `TestSearchWaitsForAMissingFile`.

@@ -4,4 +4,30 @@ A file proves its last links with trailing links that have no payload. A store h
 
 New files end between runs where they can, and a run is kept if any backup has its rest. [Runs across files](archive-trace.md#runs-across-files) lists the remaining cases.
 
-**Next step.** Let a store keep a link without its payload, as a lost link that still connects a chain. Reads, proofs and fetches must then all handle it. That was not tried.
+## Attempt: store the trailing links
+
+A prototype of 30 lines imported the trailing links, and stored each with its signed summary in place of the payload. It ran `TestRestoredGroupKeepsTheLinksThatAFileProvesBeforeALostOne`, once for each row.
+
+| Peers | Result |
+| --- | --- |
+| With the released decoder of `wire.Supply` | No recovery within 2 minutes. That decoder refuses a link without a payload, so the peers cannot reach the holder's head. |
+| With a decoder that accepts such links | The holder and a peer served the sequences 20 and 27, which are lost today. Reads of 28 and 29 failed as damaged, and no loss was declared. |
+
+So a fix is possible, and the prototype was not kept:
+
+- Released members, followers and verified subscriptions share that decoder. Today they pass the gap. With the kept links they would stop below it for good.
+- A faulty supplier could strip any payload. Such a link must count as damage until a recovery declares it lost, in the engine, the repair and the lists of missing links.
+- An archive file has one range for each sender, so retention needs a new home for those links.
+
+That takes a new protocol, a new record and a new version of `/v1/evidence/links`. Copies of the trailing payloads beside each file were the other option. They need no protocol, but help only an archive that a running node has revisited.
+
+## The same loss without an archive
+
+A check of [F413](bug-F413-repairable-run-is-declared-lost.md) once lost two ranges of 14 bulletins. One flipped bit in the last link of a run, in both backups, gives that pattern: runs of 2 and 11 bulletins were lost whole.
+A record derives its digests from its payload, so nothing connects the intact links to the certificate any more. No node can tell a backup with those links from a faulty member's copy of outranked locks.
+
+## Change
+
+The node wrote those bulletins nowhere, since no export can have them, and retention could then remove the last copy. They now go to `unretained/*.jsonl`, as abandoned locks do. The group still answers 410 for them.
+
+**Cost.** One more read of the unretained links, if some are unreadable. **Test.** `TestRestoredNodeWritesOutIntactLinksWhoseCertificateIsLost`.

@@ -19,3 +19,17 @@ A member that holds both branches sends the second one, since a voter abandons o
 
 **Tests.** `TestUndecidedForkAwaitsTheAbsentMemberUnlessItIsSkipped`, `TestSkippingAMemberKeepsTheOnlyReadyEntryThatItMayHaveDelivered`,
 and `TestUpgradeWithoutAMemberDeliversNoRivalOfItsBulletin`, which expects the loss as a failure.
+
+## No closing can keep that bulletin
+
+Take four members: the faulty sender S, the honest P and Q, and X, which never returns. S has two echo certificates for one batch, so its ready entries A and B have different stamps. P has locked A, and Q has locked B.
+
+| Run | Before the upgrade | X has served |
+| --- | --- | --- |
+| 1 | X gets the votes of S and P for A, and adds its own. | The bulletin with the interval of A |
+| 2 | X gets the votes of S and Q for B, and adds its own. | The bulletin with the interval of B |
+
+No message of X reaches P or Q, and S tells both runs alike. So P and Q have the same disks and messages in both. Serving A is a wrong answer in run 2, and serving B in run 1.
+A closing without a head only defers the choice until X returns, and `restore_without` states that it will not. Without the setting, the group waits for X and keeps the bulletin.
+
+Only the interval is in doubt, since honest members echo one batch for a sequence. Each voter writes the content of its branch to `unretained/`, which the marked test now checks too.

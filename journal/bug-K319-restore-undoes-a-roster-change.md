@@ -13,3 +13,27 @@ The removed firm is still a member until they do.
 | A quorum of identity keys signs each recovery | It is safe if the firms remember, but every restore would wait for 41 offline keys. |
 
 **Tests.** `TestStatusOfARestoredGroupWarnsOfAnUndoneRosterChange`, and `TestRestoreKeepsARosterChangeThatNoMemberHas`, which is expected to fail.
+
+## A change that an archive has seen
+
+A restore adopts the later epoch of an archive file, but the first one appears only when a period ends: after up to an hour, or never in an idle group. Until then, a member's intact archive had only an empty directory of that epoch.
+Five real nodes with one archive and the default period showed it: the removed firm published again.
+
+**Fix.** A store of a later epoch writes `ROSTERS`, an export without links, in its first pass of retention. A restore reads it if that directory has no readable file. The removed firm then got 503.
+
+`ROSTERS` is no proof of a rollback of `data_dir`. That check starts at the last store with links, so it would have taken each restart after an idle roster change for a loss of state.
+
+**Cost.** One small file for each epoch and store. A restore now also waits for the address of a member that such a change has added, and for files that its retired keys can sign.
+
+**Test.** `TestRestoreKeepsARosterChangeThatOneArchiveHasRecorded`.
+
+## What no node can tell
+
+In run 1 the members take backups, remove a firm, and lose every `data_dir`. None has an archive or has updated its `roster_file`. In run 2 they take the same backups, change nothing, and lose the same disks.
+The remaining members restore the same bytes in both, and the removed firm acts as in run 2. That run must admit it, so run 1 does.
+
+| Other trace | Why it does not decide |
+| --- | --- |
+| An added member, or a follower | The restored members do not know that it exists, so they cannot wait for it. Its operator can give its rosters to any member as `roster_file`. |
+| A signed successor without a closing | It may never have been applied. It also names the restored epoch as its predecessor, and has no sequence floor, so it cannot follow the recovery. |
+| An empty `epoch-N-*` directory of an earlier release | It has no roster, and an upgrade or an undone epoch leaves the same. A running node of this release adds `ROSTERS` to its own. |
