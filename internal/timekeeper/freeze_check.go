@@ -68,8 +68,9 @@ type freezeChecker struct {
 
 	// Only the running check uses the fields below.
 	queryBudget ratelimit.Bucket
-	// wave is the last one.
-	wave queryWave
+	// wave is the last one. Its honest peers have probably replied by repliesDueAt.
+	wave         queryWave
+	repliesDueAt time.Duration
 }
 
 // ConfirmTime is GetTime with a result that is correct even if this machine has been frozen,
@@ -175,15 +176,22 @@ func (k *Keeper) isSampleNear(sample clock.Sample, request sampleRequest, confir
 
 // queryPeers draws a nonce with flags, and waits for the replies to it.
 func (k *Keeper) queryPeers(flags uint64) (Answer, error) {
-	checker := &k.checker
+	checker, now := &k.checker, k.config.Counter.Read()
 	checker.mutex.Lock()
 	silentCount := max(0, checker.wave.sentCount-len(checker.replies))
-	checker.wave = queryWave{spareCount: k.computeSpareCount(silentCount), startedAt: k.config.Counter.Read()}
+	if now < checker.repliesDueAt {
+		// The spare replies are still on their way. If they counted, each check in a row would triple the spare queries.
+		silentCount = min(silentCount, checker.wave.silentCount)
+	}
+	checker.wave = queryWave{}
+	k.startWave(silentCount, now)
 	checker.sample.removeAllPeers()
 	clear(checker.replies)
 	checker.nonce = systemRandom{}.Uint64()&^(nonceFlagQuerySource|nonceFlagQueryOutsideSource) | flags
 	checker.mutex.Unlock()
-	return k.awaitConfirmation()
+	answer, err := k.awaitConfirmation()
+	checker.repliesDueAt = k.computeReplyDeadline(k.config.Counter.Read())
+	return answer, err
 }
 
 // awaitConfirmation returns the trusted time of an instant during the call, widened to the bounds from the replies.
@@ -217,14 +225,15 @@ func (k *Keeper) awaitConfirmation() (Answer, error) {
 				queryAt = now
 			} else if wave.hasEnded {
 				// A message can be lost, and a peer without trusted time does not reply.
-				*wave = queryWave{spareCount: k.computeSpareCount(wave.spareCount), startedAt: now}
+				wave.visitedCount, wave.sentCount = 0, 0
+				k.startWave(wave.spareCount, now)
 			}
 			if k.sendTimeQueries(wave, now); !wave.hasEnded {
 				continue
 			} else if wave.sentCount <= k.checker.sample.faultBound && k.config.Roster.GetMemberCount() > 1 {
 				break
 			}
-			queryAt = now + max(k.config.MaxRoundAge/16, k.checker.queryBudget.GetDelay(now, queryBurst))
+			queryAt = now + max(k.config.MaxRoundAge/16, 2*k.getHostDelay(now), k.checker.queryBudget.GetDelay(now, queryBurst))
 			continue
 		}
 		select {
@@ -237,8 +246,10 @@ func (k *Keeper) awaitConfirmation() (Answer, error) {
 
 // queryWave is one attempt to query spareCount more connected peers than their sample can have faulty ones.
 type queryWave struct {
-	spareCount, visitedCount, sentCount int
-	hasEnded                            bool
+	// silentCount is the argument of computeSpareCount.
+	silentCount, spareCount int
+	visitedCount, sentCount int
+	hasEnded                bool
 	// startedAt is when the wave began or was last extended. extendAt is the result of computeExtensionTime, or 0.
 	startedAt, extendAt time.Duration
 }
@@ -247,7 +258,6 @@ type queryWave struct {
 // spans the instants of its replies, so a timeout for faulty peers would widen it. The first two fifths of the replies
 // set the pace instead: a sample almost always has that many honest peers, and faulty ones can only hasten them.
 func (k *Keeper) computeExtensionTime(now time.Duration) time.Duration {
-	const paceFactor = 3
 	checker, wave := &k.checker, &k.checker.wave
 	if !wave.hasEnded || wave.spareCount > k.config.Roster.GetFaultBound() || wave.visitedCount == len(checker.sample.peers) {
 		return evidence.MaxCounter
@@ -255,7 +265,7 @@ func (k *Keeper) computeExtensionTime(now time.Duration) time.Duration {
 	checker.mutex.Lock()
 	defer checker.mutex.Unlock()
 	if checker.paceCount = (2*wave.sentCount + 4) / 5; wave.extendAt == 0 && len(checker.replies) >= checker.paceCount {
-		wave.extendAt = wave.startedAt + paceFactor*(now-wave.startedAt)
+		wave.extendAt = k.computeReplyDeadline(now)
 	}
 	return cmp.Or(wave.extendAt, evidence.MaxCounter)
 }
@@ -265,8 +275,30 @@ func (k *Keeper) extendWave(now time.Duration) {
 	checker, wave := &k.checker, &k.checker.wave
 	checker.mutex.Lock()
 	defer checker.mutex.Unlock()
-	wave.spareCount = k.computeSpareCount(max(wave.spareCount, wave.sentCount-len(checker.replies)))
+	k.startWave(max(wave.spareCount, wave.sentCount-len(checker.replies)), now)
+}
+
+// startWave lets the wave continue until it has the spare queries for silentCount.
+func (k *Keeper) startWave(silentCount int, now time.Duration) {
+	wave := &k.checker.wave
+	wave.silentCount, wave.spareCount = silentCount, k.computeSpareCount(silentCount)
 	wave.hasEnded, wave.startedAt, wave.extendAt = false, now, 0
+}
+
+// computeReplyDeadline returns when the wave's honest peers will probably have replied, if many of them have by now.
+func (k *Keeper) computeReplyDeadline(now time.Duration) time.Duration {
+	const paceFactor = 3
+	startedAt := k.checker.wave.startedAt
+	return startedAt + max(paceFactor*(now-startedAt), k.getHostDelay(now))
+}
+
+// getHostDelay returns how long a peer may wait for a processor if this host is busy, and otherwise 0.
+// Further queries would only lengthen those waits.
+func (k *Keeper) getHostDelay(now time.Duration) time.Duration {
+	if !k.IsHostBusy(now) {
+		return 0
+	}
+	return min(2*k.getExcessProcessorDelay(), checkTimeout/5)
 }
 
 // computeSpareCount returns the spareCount of a wave after one in which silentCount peers did not reply.

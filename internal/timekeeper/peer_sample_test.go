@@ -127,3 +127,41 @@ func TestFaultyThirdDelaysNoCheckOfALargeGroupByATimeout(t *testing.T) {
 		})
 	}
 }
+
+// Many peers are slow, as on a shared host, so each check ends before all have replied.
+func TestSlowRepliesDoNotMultiplyTheQueriesOfChecksInARow(t *testing.T) {
+	const checkCount, maxQueryCount = 5, 64
+	for name, test := range map[string]struct {
+		slowPeerDivisor       int
+		delay, processorDelay time.Duration
+	}{
+		"idle host": {2, messageDelay, 0},
+		"busy host": {3, 50 * time.Millisecond, 50 * time.Millisecond},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				source := startMachines(t, 4)[0]
+				keeper := startSamplingMember(t, source, func(keeper *Keeper, peer int, nonce uint64) {
+					if peer%test.slowPeerDivisor == 0 {
+						time.Sleep(test.delay + time.Duration(peer))
+					}
+					now := readBubbleTime()
+					keeper.recordTimeReply(peer, nonce, evidence.Interval{Earliest: now, Latest: now})
+				})
+				if keeper.SetProcessorDelay(test.processorDelay); test.processorDelay > 0 {
+					keeper.busyUntil.Store(int64(evidence.MaxCounter))
+				}
+				source.queryCount.Store(0)
+				for range checkCount {
+					if _, err := keeper.ConfirmTime(t.Context()); err != nil {
+						t.Fatal(err)
+					}
+				}
+				if count := source.queryCount.Load(); count > checkCount*maxQueryCount {
+					t.Errorf("%d checks sent %d queries, expected at most %d each", checkCount, count, maxQueryCount)
+				}
+				time.Sleep(2 * test.delay)
+			})
+		})
+	}
+}

@@ -134,9 +134,11 @@ func (k *Keeper) detectBan(err error) {
 	}
 }
 
-// IsSourceResponsive reports whether QuerySource can be expected to get a sample at the counter value now. It takes no lock.
+// IsSourceResponsive reports whether QuerySource can be expected to get a sample that counts at the counter value now.
+// It takes no lock.
 func (k *Keeper) IsSourceResponsive(now time.Duration) bool {
-	return k.requests.isSourceResponsive.Load() && now >= time.Duration(k.requests.suspendedUntil.Load())
+	return k.requests.isSourceResponsive.Load() && now >= time.Duration(k.requests.suspendedUntil.Load()) &&
+		!k.isOutvoted(k.requests.newest.Load())
 }
 
 // requestSample asks for a query, unless the source is not expected to answer it. With f = 0 the source is
@@ -154,12 +156,14 @@ func (k *Keeper) requestSample() (request sampleRequest, isRequested bool) {
 	return request, isRequested
 }
 
-// waitForSample is waitForAnswer for a freeze check. With f > 0 that can ask the peers, and so waits for no slow source.
+// waitForSample is waitForAnswer for a freeze check. With f > 0 that can ask the peers again,
+// so it waits for no source that is slower than they have just been.
 func (k *Keeper) waitForSample(request sampleRequest) (clock.Sample, error) {
 	timeout := k.getMaxSampleWait()
 	if k.config.Roster.GetFaultBound() > 0 {
-		if timeout = sampleTimeout; time.Duration(k.requests.pollDuration.Load()) > timeout {
-			return clock.Sample{}, errNoSample
+		timeout = min(max(sampleTimeout, k.config.Counter.Read()-request.requestedAt), checkTimeout/5)
+		if time.Duration(k.requests.pollDuration.Load()) > timeout {
+			timeout = 0
 		}
 	}
 	answer, err := k.waitForAnswer(request, timeout)

@@ -224,3 +224,22 @@ func TestPollIntervalAboveItsDefaultTurnsOffQueriesOnDemand(t *testing.T) {
 		}
 	}
 }
+
+func TestOutvotedSourceGetsNoQueriesOnDemand(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		machines := startMachines(t, 4)
+		member := machines[0]
+		updateMachines(machines[:1], sourceFaults["ahead"])
+		time.Sleep(3 * time.Second)
+		member.updateState(func() { member.sampleCount = 0 })
+		for range 20 {
+			member.keeper.QuerySource()
+			member.expectTime(t)
+		}
+		member.updateState(func() {
+			if member.sampleCount > 1 {
+				t.Errorf("the source got %d queries, expected at most one poll", member.sampleCount)
+			}
+		})
+	})
+}
