@@ -36,7 +36,8 @@ func (r *repairer) planRepair(tracked *flight) []branch {
 			continue
 		}
 		isActive := r.confirmedSequences[member]+maxFlightCount > tracked.sequence
-		if isActive && r.addRoute(references, member, recipient.parent, routeLimit) || isObsolete || len(remaining) == capacity {
+		isFree := isActive && !r.topology.vertices[member].isSilent
+		if isFree && r.addRoute(references, member, recipient.parent, routeLimit) || isObsolete || len(remaining) == capacity {
 			continue
 		}
 		if (r.budgets[member].TryCharge(r.budgetTime, cost, maxRepairCount*cost) || isStalled && isActive) &&

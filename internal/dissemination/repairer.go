@@ -85,6 +85,7 @@ type repairer struct {
 
 func newRepairer(roster *evidence.Roster, topology *topology) *repairer {
 	memberCount := roster.GetMemberCount()
+	topology.replacesForwarders = roster.IsLargeGroup()
 	return &repairer{
 		roster: roster, topology: topology, slack: time.Duration(topology.shape.Depth*topology.shape.Fanout) * slackPerCopy,
 		budgets: make([]ratelimit.Bucket, memberCount), confirmedSequences: make([]uint64, memberCount),
@@ -125,6 +126,7 @@ func (r *repairer) recordReceipt(now time.Duration, member int, received receipt
 	}
 	tracked.recipients[received.source].servedCount++
 	r.confirmedSequences[member] = tracked.sequence
+	r.topology.vertices[member].isSilent = false
 	tracked.receiptCount++
 	count := tracked.receiptCount
 	if sender.parent == r.topology.root {
@@ -153,6 +155,9 @@ func (r *repairer) recordReceipt(now time.Duration, member int, received receipt
 	case count == r.roster.GetQuorumSize()-1:
 		// If these members are honest, the others no longer delay a quorum.
 		tracked.timeout = max(tracked.timeout, 2*elapsed+r.slack)
+	case count > 2*r.topology.shape.Fanout && count <= r.roster.GetFaultBound()+1 && r.roster.IsLargeGroup():
+		// Two branches show the time of the copies. Most of elapsed is the wait of the votes for the stamp, which a repair need not repeat.
+		tracked.timeout = elapsed*3/2 + r.slack
 	case count == r.roster.GetFaultBound()+1:
 		// This receipt is no earlier than an honest one.
 		tracked.timeout = 2*elapsed + r.slack
@@ -222,6 +227,18 @@ func (r *repairer) getDeadline() time.Duration {
 	return deadline
 }
 
+// markSilentMembers precedes a repair of tracked. The receipts of a quorum show that the root's own links are not the cause.
+func (r *repairer) markSilentMembers(tracked *flight) {
+	if !r.topology.replacesForwarders || tracked.repairCount < 2 || tracked.receiptCount < r.roster.GetQuorumSize()-1 {
+		return
+	}
+	for member, recipient := range tracked.recipients {
+		if recipient.parent != noParent && !recipient.isConfirmed && r.confirmedSequences[member] < tracked.sequence {
+			r.topology.vertices[member].isSilent = true
+		}
+	}
+}
+
 // runRepairs calls send for each message whose timeout has passed.
 func (r *repairer) runRepairs(now time.Duration, send func(*flight, []branch)) {
 	for _, tracked := range r.flights {
@@ -229,6 +246,7 @@ func (r *repairer) runRepairs(now time.Duration, send func(*flight, []branch)) {
 			continue
 		}
 		if tracked.repairCount++; tracked.repairCount <= maxRepairCount {
+			r.markSilentMembers(tracked)
 			send(tracked, r.planRepair(tracked))
 		}
 		// After a stall of this node, the receipts of this repair still get their time.

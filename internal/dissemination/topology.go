@@ -41,6 +41,7 @@ type vertex struct {
 	hasLostMessage bool
 	// isPromoted is true once this member has become a child of the root because all forwarders seemed to fail it.
 	isPromoted bool
+	forwarderRecord
 	// delays is indexed by parent.
 	delays map[int]meanDelay
 }
@@ -55,6 +56,8 @@ type topology struct {
 	vertices []vertex
 	// hasChanged is true if a member has got a new parent, unless that was for lack of its receipt.
 	hasChanged bool
+	// replacesForwarders is true in a large group, where each block that needs a repair takes several times as long.
+	replacesForwarders bool
 }
 
 // branch is a child of the root, and the routes to the members below it.
@@ -78,6 +81,9 @@ func (t *topology) setAvailable(member int, isAvailable bool) {
 
 // listBranches attaches the members that wait for a parent, and returns the branches.
 func (t *topology) listBranches() (branches []branch) {
+	if t.replacesForwarders {
+		t.replaceForwarders()
+	}
 	for _, member := range t.random.Perm(len(t.vertices)) {
 		if vertex := &t.vertices[member]; vertex.isAvailable && vertex.parent == noParent {
 			parent, _ := t.findParent(member)
@@ -100,6 +106,9 @@ func (t *topology) listBranches() (branches []branch) {
 			branches = append(branches, branch{member: member, routes: routes[member]})
 		}
 	}
+	if t.replacesForwarders {
+		t.sortBranches(branches)
+	}
 	return branches
 }
 
@@ -108,14 +117,14 @@ func (t *topology) listBranches() (branches []branch) {
 func (t *topology) findParent(member int) (parent int, delay float64) {
 	const untriedWeight = 0.25
 	vertex, maxChildCount := &t.vertices[member], t.shape.getMaxChildCount()
-	if t.vertices[t.root].childCount < t.shape.Fanout {
+	if t.vertices[t.root].childCount < t.shape.Fanout && (!t.replacesForwarders || vertex.delays == nil) {
 		return t.root, 0
 	}
 	parent, delay, leastDraw := t.root, math.Inf(1), 0.0
 	for index := range t.vertices {
 		candidate := &t.vertices[index]
 		if candidate.parent == noParent || candidate.depth == t.shape.Depth || candidate.childCount == maxChildCount ||
-			index == member || index == vertex.parent || candidate.parent == member {
+			!candidate.canForward() || index == member || index == vertex.parent || candidate.parent == member {
 			continue
 		}
 		room := 1 - float64(candidate.childCount)/float64(maxChildCount)
@@ -134,7 +143,9 @@ func (t *topology) findParent(member int) (parent int, delay float64) {
 func (t *topology) estimateDelay(member, parent int) float64 {
 	mean, isTried := t.vertices[member].delays[parent]
 	switch candidate := &t.vertices[parent]; {
-	case !isTried && candidate.hasLostMessage && candidate.servedChildCount < t.shape.Fanout/2:
+	case candidate.estimateLossDelay() > mean.value && candidate.servedChildCount < t.shape.Fanout/2:
+		return candidate.estimateLossDelay()
+	case !isTried && candidate.hasLostMessage && !t.replacesForwarders && candidate.servedChildCount < t.shape.Fanout/2:
 		return failureDelay
 	case !isTried && candidate.isPromoted && candidate.servedChildCount == 0:
 		return failureDelay * 3 / 4
@@ -149,6 +160,9 @@ func (t *topology) recordDelay(member, parent int, delay float64, isConfirmed bo
 	vertex := &t.vertices[member]
 	if vertex.delays == nil {
 		vertex.delays = map[int]meanDelay{}
+	}
+	if t.replacesForwarders && !vertex.isSilent {
+		t.vertices[parent].recordCopy(delay == lossDelay)
 	}
 	mean := vertex.delays[parent]
 	if delay == lossDelay {
