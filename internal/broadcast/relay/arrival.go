@@ -14,6 +14,8 @@ const (
 	arrivalSampleCount = 32
 	// On idle hosts with links of 1 Gbit/s, a block arrives after at least minFixedDelay, and fastByteTime for each byte.
 	minFixedDelay, fastByteTime = 3 * time.Millisecond, 48 * time.Nanosecond
+	// largeGroupByteTime replaces fastByteTime in a large group, whose median voter waits for about 25 copies.
+	largeGroupByteTime = 200 * time.Nanosecond
 	// overheadSize stands for the certificate and the envelopes or shards of a block.
 	overheadSize = 24 << 10
 	// slowCopyCount is about the number of copies of a block, or of its shards, that a slow uplink sends until f+1 voters hold it.
@@ -67,6 +69,9 @@ func (b *blockArrivals) computeDelay(roster *evidence.Roster) (delay time.Durati
 func (p *arrivalPredictor) computeNominalDelay(size int64) time.Duration {
 	member := p.member
 	byteTime := max(fastByteTime, slowCopyCount*member.GetByteTime())
+	if member.Roster.IsLargeGroup() {
+		byteTime = max(byteTime, largeGroupByteTime)
+	}
 	fixedDelay := max(minFixedDelay, member.Timing.MinCycleTime) + member.Distance
 	return fixedDelay + time.Duration(overheadSize+size)*byteTime
 }

@@ -39,9 +39,13 @@ type pacer struct {
 	sideRelayUntil []time.Duration
 }
 
-// startTerm sizes the first block by the predecessor's.
+// startTerm sizes the first block by the predecessor's. In a large group, the first blocks are small instead:
+// their repairs take several times as long as their transfer, until the tree avoids the faulty forwarders.
 func (p *pacer) startTerm() {
 	p.byteLimit = min(max(p.getMaxLimit()/(maxBlockBytes/initialBlockBytes), p.member.Load.BlockBytes), p.getMaxLimit())
+	if p.member.Roster.IsLargeGroup() {
+		p.byteLimit = initialBlockBytes
+	}
 	p.quorumTime = p.member.CycleTime
 	p.waitForSubmissions()
 }
@@ -117,7 +121,7 @@ func (p *pacer) computeBlockTime(inFlight []*tally, queued *queue, isGroupRelay 
 	if isGroupRelay && !isCongested && now-inFlight[0].sentAt < p.getCongestionDelay()+p.diskTime {
 		// One sync serves all blocks that have arrived, so a slow disk admits more of them.
 		maxCount := min(maxFullBlockCount+int(p.diskTime/p.getCongestionDelay()), maxDistantBlockCount)
-		if len(inFlight) < maxCount && (queued.bytes >= max(p.byteLimit, maxBlockBytes/2) || queued.itemCount >= wire.MaxBlockItemCount) {
+		if len(inFlight) < maxCount && p.hasFullBlock(queued) {
 			return earliest
 		}
 		if len(inFlight) < maxDistantBlockCount && member.IsDistant() && !member.IsBusy() {
@@ -127,6 +131,16 @@ func (p *pacer) computeBlockTime(inFlight []*tally, queued *queue, isGroupRelay 
 	}
 	// A block without votes may be on a slow uplink. If it is lost, the group does not wait for this relay.
 	return max(earliest, p.lastBlockAt+member.Timing.AnswerWindow/2)
+}
+
+// hasFullBlock reports whether queued justifies an overlap. In a large group, most queued bytes are of senders that wait for the
+// block in flight. A further block would miss its stamp behind that one, and the voters that get it first would reject it.
+func (p *pacer) hasFullBlock(queued *queue) bool {
+	hasManyItems := queued.itemCount >= wire.MaxBlockItemCount
+	if p.member.Roster.IsLargeGroup() {
+		return hasManyItems && p.byteLimit == p.getMaxLimit()
+	}
+	return hasManyItems || queued.bytes >= max(p.byteLimit, maxBlockBytes/2)
 }
 
 // getSideBlockInterval keeps the blocks of all members that relay for themselves to half of those of the group's relay.

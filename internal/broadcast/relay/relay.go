@@ -80,7 +80,7 @@ func New(member *local.Member, ports Ports) *Relay {
 		member: member, ports: ports, queue: newQueue(member), early: newQueue(member),
 		pacer:        pacer{member: member, byteLimit: initialBlockBytes, sideRelayUntil: make([]time.Duration, memberCount)},
 		ignoredUntil: make([]time.Duration, memberCount), arrivals: arrivalPredictor{member: member}, deadline: local.Never,
-		lateVotes: lateVotes{member: member, timeouts: make([]voteTimeout, memberCount)},
+		lateVotes: lateVotes{member: member, timeouts: make([]voteTimeout, memberCount), votedAt: make([]time.Duration, memberCount)},
 	}
 }
 

@@ -156,6 +156,25 @@ func TestRejectedItemWaitsOneRelayTimeoutForTheMissingVote(t *testing.T) {
 	roletest.RequireEqual(t, "echo", r.Certifies(r.takeUnverified(1)[0], block.Proposed[0].Ready.Digest), true)
 }
 
+// An honest voter rejects, and the faulty one has not voted on the last blocks.
+func TestRejectedItemWaitsForNoSilentVoter(t *testing.T) {
+	r := startRelay(t, 4)
+	r.Member.RelayTimeout = 10 * r.Member.Timing.TickInterval
+	for _, batch := range r.buildBatches(roletest.Other, 3, 1) {
+		r.submit(batch)
+		r.certify(r.takeBlock())
+	}
+	r.submit(r.buildBatches(roletest.Sender, 1, 1)...)
+	block := r.takeBlock()
+	r.vote(block, 1, 0)
+	r.vote(block, 2)
+	r.runFor(r.Member.RelayTimeout / 4)
+	r.HandleVerdict(r.takeUnverified(1)[0], nil)
+	r.runFor(r.Member.RelayTimeout / 2)
+	retries := roletest.RequireSent[*wire.Block](r.Fixture, 1)
+	roletest.RequireEqual(t, "entry", retries[0].Message.Proposed[0].Subject, block.Proposed[0].Subject)
+}
+
 // A voter rejects every echo of a sender for one step timeout after the replacement of a lock.
 func TestRetriesOutlastThePauseOfAVoter(t *testing.T) {
 	r := startRelay(t, 4)

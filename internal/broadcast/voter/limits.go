@@ -59,7 +59,8 @@ func (v *Voter) isPrivileged(proposer int, stream *stream) bool {
 func (v *Voter) admitsProposer(pending *pendingVote, stream *stream, height uint64) bool {
 	member, block := v.state.member, pending.block
 	if proposer := block.Header.Relay; proposer == stream.sender && !v.ports.IsGroupRelay(proposer) {
-		if pending.isOfEarlierTerm {
+		// The last block of a replaced relay can arrive late. It has links of other senders too, which are in order of sender.
+		if links := block.Proposed; pending.isOfEarlierTerm || len(links) > 0 && links[0].Ready.Sender != links[len(links)-1].Ready.Sender {
 			return false
 		}
 		remainingTime := time.Duration(block.Round.Add(member.Roster.ComputeVotingTime()) - member.Now.Time.Earliest)

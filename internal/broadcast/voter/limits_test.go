@@ -135,6 +135,13 @@ func TestSenderThatRelaysForItselfExcludesTheRelay(t *testing.T) {
 	}
 }
 
+func TestLateBlockOfAReplacedRelayDoesNotExcludeItsSuccessor(t *testing.T) {
+	node, root := startNode(t)
+	own := node.buildLink(root)
+	node.countEchoes(roletest.Sender, own, node.BuildOpeningLink(roletest.Other, 1, nil))
+	node.requireEcho(node.buildLink(root), true)
+}
+
 // A relay that certifies a link again and again must not keep the others from finishing it.
 func TestAnyMemberRepeatsTheEchoOfALockThatIsNotYoung(t *testing.T) {
 	node, root := startNode(t)
