@@ -77,7 +77,9 @@ func (e *Election) GetRelays() Relays { return e.relays }
 
 // HandleTerm takes a peer's statement.
 func (e *Election) HandleTerm(from int, statement *wire.Term) {
-	e.terms.handleStatement(from, statement)
+	if e.terms.handleStatement(from, statement); from == e.relays.Current {
+		e.monitor.recordHeartbeat()
+	}
 }
 
 // HandleComplaint takes a peer's verified complaint.
@@ -153,13 +155,21 @@ func (e *Election) GetDeadline() time.Duration {
 	if e.IsTermEnding() {
 		return e.computeHandoverTime()
 	}
+	deadline := e.getHeartbeatDeadline()
 	if len(e.prober.pending) > 0 {
-		return local.Never
+		return deadline
 	}
 	if e.terms.hasAsked() {
-		return e.monitor.getStepDeadline()
+		return min(deadline, e.monitor.getStepDeadline())
 	}
-	return min(e.monitor.getCycleDeadline(), e.monitor.getStepDeadline())
+	return min(deadline, e.monitor.getCycleDeadline(), e.monitor.getStepDeadline())
+}
+
+func (e *Election) getHeartbeatDeadline() time.Duration {
+	if e.relays.Current != e.member.Self || e.IsTermEnding() {
+		return local.Never
+	}
+	return e.monitor.getHeartbeatDeadline()
 }
 
 // Tick runs the timers that need no deadline.
@@ -222,6 +232,10 @@ func (e *Election) computeHandoverTime() time.Duration {
 
 // Update follows every input. It requests a term if the relay has failed, and reports whether the term or the relay is new.
 func (e *Election) Update() (isNew bool) {
+	if e.member.Now.Counter >= e.getHeartbeatDeadline() {
+		e.monitor.recordHeartbeat()
+		e.member.Send(local.AllPeers, e.terms.buildStatus())
+	}
 	e.judgeRelay()
 	relay := getOwner(e.terms.winners[0])
 	if e.IsTermEnding() {
@@ -245,28 +259,31 @@ func (e *Election) judgeRelay() {
 	if relay == local.NoMember || e.IsTermEnding() {
 		return
 	}
-	isUnusable := relay != e.member.Self && (!e.member.IsReachablePeer(relay) || e.terms.isExposed(relay))
+	isUnusable := relay != e.member.Self && (!e.member.IsReachablePeer(relay) || e.terms.isExposed(relay) || e.monitor.isRelaySilent())
 	if e.member.IsRecovering() {
 		e.WithdrawOmission()
 	}
 	if !e.terms.mayDraw() || e.member.IsRecovering() && !isUnusable {
 		// A member that cannot vote, or is catching up, would blame the relay for its own state.
 		e.monitor.cycle.startedAt = local.Never
-		e.monitor.excusePause(local.Never / 2)
+		e.monitor.step.excuse(now, local.Never/2)
 		return
 	}
-	if isUnusable || now >= e.monitor.getCycleDeadline() && (e.hasFailed || e.prober.requireResult()) {
+	isCycleLate := now >= e.monitor.getCycleDeadline()
+	if isUnusable || isCycleLate && (e.hasFailed || e.prober.requireResult()) {
 		e.hasFailed = true
 		e.terms.sendComplaint()
 	}
 	if now >= e.monitor.getStepDeadline() {
-		e.monitor.step = wait{startedAt: now}
-		e.handleLateStep()
+		// All members see a late cycle, so that needs no witnesses.
+		if e.monitor.step = (wait{startedAt: now}); !isCycleLate && !e.hasFailed {
+			e.handleLateStep()
+		}
 	}
 }
 
 func (e *Election) startTerm() {
-	wasFruitless := e.monitor.finishTerm()
+	wasFruitless := e.monitor.finishTerm(e.hasFailed)
 	e.resetOmissions(wasFruitless)
 	e.backoff.finishTerm(e.hasFailed, wasFruitless)
 	e.term, e.startedAt, e.agreedAt = e.terms.current, e.member.Now.Counter, local.Never
@@ -277,5 +294,6 @@ func (e *Election) startTerm() {
 
 func (e *Election) updateTimeout() {
 	e.backoff.updateCount()
-	e.member.RelayTimeout = e.monitor.getAllowance() + e.monitor.getLimit()
+	e.member.RelayTimeout = e.monitor.getBaseAllowance() + e.monitor.getLimit()
+	e.member.StallTolerance = e.monitor.getTolerance()
 }

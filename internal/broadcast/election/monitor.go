@@ -19,6 +19,8 @@ const (
 	cyclesPerStep = 3
 	// A new relay works off its predecessor's backlog. Its first warmUpCycleCount cycles may each take one limit longer.
 	warmUpCycleCount = 4
+	// A relay may use a tolerance in full for one in cyclesPerStall cycles.
+	cyclesPerStall = 4
 )
 
 // wait sums the time by which successive waits exceed their allowance. Shorter waits repay it.
@@ -71,10 +73,16 @@ type monitor struct {
 	warmUpCount int
 	// hasSentBlock is true once the relay has sent a block in this term.
 	hasSentBlock bool
+	// heartbeat runs from the last status of the relay, which shows that it runs.
+	heartbeat wait
+	// silence runs while this member is recovering, from its first wait after the relay's last message.
+	silence wait
+	stalls  stallHistory
 }
 
 func newMonitor(member *local.Member) monitor {
-	return monitor{member: member, cycle: wait{startedAt: local.Never}, step: wait{startedAt: local.Never}}
+	stopped := wait{startedAt: local.Never}
+	return monitor{member: member, cycle: stopped, step: stopped, silence: stopped, stalls: stallHistory{member: member}}
 }
 
 // getFloor returns the part of a cycle for which no relay is to blame. A vote waits until
@@ -88,8 +96,30 @@ func (m *monitor) getFloor() time.Duration {
 	return max(floor, m.member.Timing.MinCycleTime)
 }
 
+// getTolerance returns the time by which one cycle of a relay that sends heartbeats may exceed the usual one, if that is above
+// getStallLimit. A shorter stall does not justify a change: those have not helped, or one would cost a large group more.
+func (m *monitor) getTolerance() time.Duration {
+	return max(m.stalls.getTolerance(), cyclesPerStall*m.member.Timing.SizeDelay+m.getTransferTime())
+}
+
+// getTransferTime returns the time in which links of 1 Gbit/s carry the recent blocks through the tree of a large group.
+// After each delay the blocks are larger, and a new relay would need as long for them.
+func (m *monitor) getTransferTime() time.Duration {
+	const byteTime, maxBlockBytes = 300 * time.Nanosecond, 2 << 20
+	if !m.member.Roster.IsLargeGroup() {
+		return 0
+	}
+	return time.Duration(min(m.member.Load.BlockBytes, maxBlockBytes)) * byteTime
+}
+
 // getAllowance returns the time that a cycle may take.
 func (m *monitor) getAllowance() time.Duration {
+	stallShare := max(m.member.Timing.SizeDelay, m.stalls.getTolerance()/cyclesPerStall)
+	return max(m.getBaseAllowance(), m.getFloor()+m.getTransferTime()+stallShare)
+}
+
+// getBaseAllowance is getAllowance without the tolerance.
+func (m *monitor) getBaseAllowance() time.Duration {
 	// One term may be a liar's, which can be slow, or the fastest if the liars vote in no other.
 	means := m.references
 	slices.Sort(means[:])
@@ -110,7 +140,7 @@ func (m *monitor) mayBeBeaten() bool {
 
 // getStallLimit returns the time by which one cycle may exceed the usual one.
 func (m *monitor) getStallLimit() time.Duration {
-	return max(m.applyBackoff(m.member.Timing.MinTimeout/4), m.getAllowance(), m.getHostLimit(), m.member.Timing.SizeDelay)
+	return max(m.applyBackoff(m.member.Timing.MinTimeout/4), m.getBaseAllowance(), m.getHostLimit(), m.member.Timing.SizeDelay)
 }
 
 // getBacklogLimit is getStallLimit for a cycle that follows a change of relay.
@@ -172,7 +202,38 @@ func (m *monitor) getStepAllowance() time.Duration {
 
 // getCycleDeadline also bounds a single cycle by the usual one, so a relay that stops fails sooner than one that is slow at times.
 func (m *monitor) getCycleDeadline() time.Duration {
-	return m.cycle.computeDeadline(m.getCycleAllowance(), m.getUsualCycle()+m.getWarmUpTime()+m.getStallLimit(), m.getMaxExcess())
+	usualTime, stallLimit, tolerance := m.getUsualCycle()+m.getWarmUpTime(), m.getStallLimit(), m.getTolerance()
+	stallLimit = max(stallLimit, min(tolerance, stallLimit+max(0, m.heartbeat.startedAt-m.cycle.startedAt)))
+	return m.cycle.computeDeadline(m.getCycleAllowance(), usualTime+stallLimit, max(m.getMaxExcess(), 2*tolerance))
+}
+
+// getHeartbeatDeadline returns when this member, as the relay, must show the others that it runs, to keep their tolerance.
+func (m *monitor) getHeartbeatDeadline() time.Duration {
+	// The other members may have less busy hosts, and so the least limit.
+	stallLimit := max(m.member.Timing.MinTimeout/4, m.member.Timing.SizeDelay)
+	switch {
+	case m.member.IsRecovering():
+		return m.heartbeat.startedAt + m.getSilenceLimit()/4
+	case m.cycle.isRunning() && m.getTolerance() > stallLimit:
+		return max(m.cycle.startedAt, m.heartbeat.startedAt) + (min(m.member.CycleTime, stallLimit)+stallLimit)/2
+	}
+	return local.Never
+}
+
+// getSilenceLimit returns how long a recovering member waits for any message of the relay.
+func (m *monitor) getSilenceLimit() time.Duration {
+	return max(m.member.Roster.Limits.BlockLifetime/4, m.getStallLimit())
+}
+
+// isRelaySilent takes the place of all deadlines while this member is recovering. That explains any delay, but not the lack of heartbeats.
+func (m *monitor) isRelaySilent() bool {
+	now := m.member.Now
+	if !m.member.IsRecovering() || !now.HasTime || now.IsRoundOverdue {
+		m.silence.startedAt = local.Never
+	} else if m.cycle.isRunning() || m.step.isRunning() {
+		m.silence.startedAt = min(m.silence.startedAt, now.Counter)
+	}
+	return m.silence.isRunning() && now.Counter-m.silence.startedAt >= m.getSilenceLimit()
 }
 
 // getStepDeadline counts cycles: a long one adds only the usual length to the step, since all members judge the rest.
@@ -204,14 +265,21 @@ func (m *monitor) getPeakCycle() (length time.Duration) {
 	return length
 }
 
-func (m *monitor) startCycle() { m.cycle.startedAt = min(m.cycle.startedAt, m.member.Now.Counter) }
+func (m *monitor) recordHeartbeat() {
+	m.heartbeat.startedAt, m.silence.startedAt = m.member.Now.Counter, local.Never
+}
+
+func (m *monitor) startCycle() {
+	m.cycle.startedAt, m.silence.startedAt = min(m.cycle.startedAt, m.member.Now.Counter), local.Never
+}
 
 func (m *monitor) finishCycle() {
-	m.lastCycleAt = m.member.Now.Counter
+	m.lastCycleAt, m.silence.startedAt = m.member.Now.Counter, local.Never
 	if !m.cycle.isRunning() {
 		return
 	}
 	length := m.cycle.finish(m.lastCycleAt, m.getCycleAllowance())
+	m.stalls.recordCycle(length)
 	m.step.excuse(m.lastCycleAt, max(0, length-m.getUsualCycle()))
 	if length > m.getLongCycleTime() {
 		m.lastLongCycleAt, m.longCycleLength = m.lastCycleAt, length
@@ -233,19 +301,24 @@ func (m *monitor) finishStep() {
 // excusePause removes a time in which this member did not run from its waits.
 func (m *monitor) excusePause(length time.Duration) {
 	m.cycle.excuse(m.member.Now.Counter, length)
+	m.heartbeat.excuse(m.member.Now.Counter, length)
+	m.silence.excuse(m.member.Now.Counter, length)
 	m.step.excuse(m.member.Now.Counter, length)
 }
 
 // finishTerm turns the term's cycles into a reference, and starts the next term without excess.
 // It reports whether the relay owed a certificate and sent none in its whole term.
-func (m *monitor) finishTerm() (wasFruitless bool) {
+func (m *monitor) finishTerm(hasFailed bool) (wasFruitless bool) {
+	// The complaints of others can end a stalled term before this member's deadline.
+	runningTime := max(0, m.member.Now.Counter-m.cycle.startedAt)
+	m.stalls.finishTerm(hasFailed || runningTime > m.getUsualCycle()+m.getStallLimit()/2, runningTime)
 	wasFruitless = m.warmUpCount == warmUpCycleCount && (m.cycle.isRunning() || m.step.isRunning())
 	if m.cycleCount > 0 {
 		copy(m.references[1:], m.references[:])
 		m.references[0] = m.cycleSum / m.cycleCount
 	}
 	m.cycleSum, m.cycleCount, m.cycle.excess, m.step.excess = 0, 0, 0, 0
-	m.warmUpCount, m.hasSentBlock = warmUpCycleCount, false
+	m.warmUpCount, m.hasSentBlock, m.silence.startedAt = warmUpCycleCount, false, local.Never
 	m.excusePause(local.Never / 2)
 	return wasFruitless
 }

@@ -28,14 +28,11 @@ type omissions struct {
 	changes          ratelimit.Bucket
 }
 
-// handleLateStep asks no witnesses for a late cycle, which all members see.
 func (e *Election) handleLateStep() {
-	switch {
-	case e.hasFailed:
-	case e.hasAskedWitnesses:
+	if e.hasAskedWitnesses {
 		e.isOmitted = true
 		e.terms.sendComplaint()
-	default:
+	} else {
 		e.ReportOmission()
 	}
 }
@@ -93,7 +90,7 @@ func (e *Election) GetWitnessTimeouts(entries []evidence.Entry) (allowance, cycl
 	if chain.SumEntrySizes(entries) >= chain.BulkBatchSize {
 		allowance += e.member.Timing.AnswerWindow / 4
 	}
-	return allowance, cycle, e.monitor.getLimit()
+	return allowance, cycle, max(e.monitor.getLimit(), e.member.StallTolerance)
 }
 
 // ReportOmittedSender follows entries of another sender that this member has forwarded, and that are overdue.

@@ -12,11 +12,19 @@ func TestLargeGroupBlamesNoRelayRightAfterALapseOfTime(t *testing.T) {
 	e.InterruptTime()
 	e.HandleBlock(roletest.Relay)
 	e.ReportOmission()
-	e.runFor(e.Member.Timing.AnswerWindow - time.Second)
+	e.runWithHeartbeats(e.Member.Timing.AnswerWindow-time.Second, time.Second)
 	e.requireRequest(false)
 	e.RecordStep(true)
 	e.runFor(3 * time.Second)
 	e.requireRequest(true)
+}
+
+func TestLapseOfTimeExcusesNoRelayThatSendsNothing(t *testing.T) {
+	e := startElectionOfSize(t, 301)
+	e.InterruptTime()
+	e.RecordStep(true)
+	limit := e.Limits.BlockLifetime / 4
+	roletest.RequireBetween(t, "timeout", e.measureTimeout(), limit, limit+2*e.Member.Timing.TickInterval)
 }
 
 func TestLapseOfTimeExcusesNoUnreachableRelayAndNoSmallGroup(t *testing.T) {

@@ -62,6 +62,8 @@ type Member struct {
 	// CycleTime is the recent time from a block of the group's relay to its certificate, and
 	// RelayTimeout the time after which a silent relay is replaced. No relay can raise them at will.
 	CycleTime, RelayTimeout time.Duration
+	// StallTolerance is the time by which a cycle may exceed CycleTime while the relay sends heartbeats. It is 0 in a healthy small group.
+	StallTolerance time.Duration
 	// PeakCycleTime is the length of the running cycle, or of a long one that has just ended. A relay can raise it.
 	PeakCycleTime time.Duration
 	// Load is this member's own.

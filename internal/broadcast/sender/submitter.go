@@ -233,7 +233,7 @@ func (s *submitter) tick(isBlocked bool) {
 		s.repeatProposals()
 	}
 	// However slow the links are, a block has its certificate or has expired within its lifetime.
-	baseDelay := min(3*member.RelayTimeout, max(maxRetryInterval, 3*member.Timing.AnswerWindow/2))
+	baseDelay := min(3*member.RelayTimeout+2*member.StallTolerance, max(maxRetryInterval, 3*member.Timing.AnswerWindow/2))
 	delay := local.ComputeBackoff(baseDelay, s.attemptCount, max(maxRetryInterval, 3*member.RelayTimeout))
 	if sumFlightBytes(proposals) > freeRetryBytes {
 		delay = max(delay, member.Timing.AnswerWindow/4)

@@ -118,7 +118,7 @@ func (w *window) getTargetDelay() time.Duration {
 	base := member.Timing.AnswerWindow/4 + 9*member.Distance
 	// Processors wait longer for larger blocks, so they get a bounded part.
 	hostDelay := w.getDiskDelay() + min(2*allowedCycleCount*member.Load.ProcessorDelay, member.Timing.AnswerWindow)
-	return max(min(max(base, allowedCycleCount*member.CycleTime), maxFactor*base), base+hostDelay)
+	return max(min(max(base+2*member.StallTolerance, allowedCycleCount*member.CycleTime), maxFactor*base), base+hostDelay)
 }
 
 // getDiskDelay returns the part of the target delay that is due to slow disks. A cycle can have two of their longest writes.
@@ -146,12 +146,17 @@ func (w *window) tick(proposals []*proposal) {
 }
 
 // recordDelivery follows the delivery of proposals[0]. The further its delay is below the target, the
-// faster the window grows, but only to a multiple of what is in use, since light load proves no capacity.
+// faster the window grows, but only to a multiple of what is in use, since light load proves no capacity. In a large group
+// it grows too slowly to follow a fault that lengthens the cycles, so it keeps room for the present rate at the target delay.
 func (w *window) recordDelivery(proposals []*proposal) {
 	const maxGain, maxUseFactor = 8, 4
 	delay := w.member.Now.Counter - proposals[0].proposedAt
 	gain := min(float64(w.getTargetDelay()-delay)/float64(2*delay+1), maxGain)
 	increment := int64(gain * float64(sumFlightBytes(proposals[:1])))
-	limit := min(max(maxUseFactor*sumFlightBytes(proposals), initialWindowBytes), w.member.Roster.Limits.WindowBytes)
+	useFactor := int64(maxUseFactor)
+	if w.member.Roster.IsLargeGroup() {
+		useFactor = max(useFactor, int64(w.getTargetDelay()/(delay+1)))
+	}
+	limit := min(max(useFactor*sumFlightBytes(proposals), initialWindowBytes), w.member.Roster.Limits.WindowBytes)
 	w.bytes = max(w.bytes, min(w.bytes+increment, limit))
 }

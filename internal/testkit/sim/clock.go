@@ -24,6 +24,8 @@ type hostClock struct {
 	sourceOffset    time.Duration
 	// Until degradedUntil the source is silent or, if degradedError > 0, has that error bound.
 	degradedUntil, degradedError time.Duration
+	// addedError widens each side of the source's interval.
+	addedError time.Duration
 }
 
 func (s *simulation) drawHostClock() hostClock {
@@ -48,7 +50,8 @@ func (h *host) readSource() (evidence.Interval, bool) {
 		errorBound = h.clock.degradedError
 	}
 	return evidence.Interval{
-		Earliest: center.Add(-h.drawDuration(errorBound)), Latest: center.Add(h.drawDuration(errorBound)),
+		Earliest: center.Add(-h.drawDuration(errorBound) - h.clock.addedError),
+		Latest:   center.Add(h.drawDuration(errorBound) + h.clock.addedError),
 	}, errorBound > 0
 }
 

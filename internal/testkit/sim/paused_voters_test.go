@@ -3,19 +3,17 @@
 package sim
 
 import (
-	"fmt"
 	"math/rand/v2"
 	"testing"
 	"time"
 
-	"github.com/hillcrest-clearing/quorate/internal/testkit/knownbug"
 	"github.com/hillcrest-clearing/quorate/internal/testkit/testroster"
 )
 
 // Each quorum needs all 41 honest members. One of them at a time, never the relay, pauses for 200 of every 300 ms.
 func TestPausesOfNeededVotersReplaceNoRelay(t *testing.T) {
 	t.Parallel()
-	const pauseCount, maxChangeCount = 20, 5
+	const pauseCount, maxChangeCount = 40, 4
 	settings := settings{
 		roster: testroster.NewGroup(61).Roster, maxDelay: time.Millisecond, maxSyncTime: 2 * time.Millisecond, maxSupplyLength: 1000,
 	}
@@ -38,9 +36,7 @@ func TestPausesOfNeededVotersReplaceNoRelay(t *testing.T) {
 		}
 		g.runFor(300 * time.Millisecond)
 	}
-	var violation error
 	if count := observer.getCounters().TermChanges - initialCount; count > maxChangeCount {
-		violation = fmt.Errorf("%d pauses cause %d changes of relay, expected at most %d", pauseCount, count, maxChangeCount)
+		t.Errorf("%d pauses cause %d changes of relay, expected at most %d", pauseCount, count, maxChangeCount)
 	}
-	knownbug.ExpectFailure(t, "F474", violation)
 }

@@ -70,12 +70,15 @@ func (m *member) getDraws() *draws {
 	return m.draws
 }
 
-// muteElection withholds the node's complaints, tickets and statuses, and passes the term of each status to observeTerm.
+// muteElection withholds the node's complaints, tickets and statuses, and passes the term of each status to
+// observeTerm. A relay's own status leaves without its ticket, since it is the heartbeat that earns the members' tolerance.
 func muteElection(m *member, observeTerm func(term uint64)) {
 	m.outgoing = append(m.outgoing, dropKinds(m.peers, wire.KindComplaint))
-	filterSent(m, func(_ int, statement *wire.Term) bool {
+	filterSent(m, func(peer int, statement *wire.Term) bool {
 		if statement.Purpose == wire.TermStatus {
-			observeTerm(statement.Number)
+			if observeTerm(statement.Number); statement.Ticket != nil && statement.Ticket.Member == m.self {
+				m.sendMessage(&wire.Term{Number: statement.Number}, peer)
+			}
 		}
 		return statement.Purpose == wire.TermQuery
 	})
