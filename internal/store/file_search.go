@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/hillcrest-clearing/quorate/evidence"
 	"github.com/hillcrest-clearing/quorate/internal/store/periodfile"
@@ -41,15 +42,16 @@ type fileSearch struct {
 	unknownCause error
 }
 
-// RepairFromFiles looks for the links of ListDamage in all period files of the epoch, once for each link, and stores those that
-// it finds. It reports whether it had any to look for. After an error a file may have one, and the next call looks again.
-// Call it from one goroutine. It may run beside all other methods.
+// RepairFromFiles looks for the links of ListDamage in all period files of the epoch, and stores those that it finds. It looks once
+// for each link, until an invalid file changes. It reports whether it had any to look for. After an error a file may have one,
+// and the next call looks again. Call it from one goroutine. It may run beside all other methods.
 func (s *Store) RepairFromFiles(ctx context.Context) (hasSearched bool, failure error) {
 	if s.retention.Directory == "" {
 		return false, nil
 	}
 	for _, holder := range append(s.listOlderStores(), s) {
 		var err error
+		holder.discardOutdatedSearches()
 		if holes := holder.listUnsearchedLinks(); len(holes) > 0 {
 			hasSearched, err = true, holder.searchFiles(ctx, holes)
 		}
@@ -57,6 +59,33 @@ func (s *Store) RepairFromFiles(ctx context.Context) (hasSearched bool, failure 
 		failure = cmp.Or(failure, err)
 	}
 	return hasSearched, failure
+}
+
+// discardOutdatedSearches clears searchedLinks if an operator may have replaced one of invalidFiles by an intact copy.
+func (s *Store) discardOutdatedSearches() {
+	state, writer := &s.retention, s.writer.Load()
+	if len(state.invalidFiles) == 0 || writer == nil || len(s.ListDamage()) == 0 {
+		return
+	}
+	for file, knownTime := range state.invalidFiles {
+		if changeTime, err := writer.archive.periodFiles.ReadChangeTime(file); err != nil || !changeTime.Equal(knownTime) {
+			state.searchedLinks, state.invalidFiles = nil, nil
+			return
+		}
+	}
+}
+
+// recordInvalidFile omits an object of a bucket, which has no change time.
+func (f *fileSearch) recordInvalidFile(file periodfile.File) error {
+	changeTime, err := f.files.ReadChangeTime(file)
+	state := &f.store.retention
+	if _, isKnown := state.invalidFiles[file]; err != nil || changeTime.IsZero() || isKnown {
+		return err
+	} else if state.invalidFiles == nil {
+		state.invalidFiles = map[periodfile.File]time.Time{}
+	}
+	state.invalidFiles[file] = changeTime
+	return nil
 }
 
 // listUnsearchedLinks returns the store's own damage without searchedLinks.
@@ -262,6 +291,7 @@ func (f *fileSearch) readChain(
 		return nil, fmt.Errorf("%s: %w", f.files.DescribeFile(file.File), err)
 	} else if err != nil {
 		file.heights = map[int]Hole{}
+		f.unknownCause = cmp.Or(f.unknownCause, f.recordInvalidFile(file.File))
 	}
 	if !hasHeight() {
 		return nil, nil

@@ -10,33 +10,45 @@ import (
 	"github.com/hillcrest-clearing/quorate/internal/testkit/knownbug"
 )
 
-// An operator replaces a damaged file by an intact copy while the restored group awaits a member.
-func TestRestoreUsesTheReplacementOfADamagedFile(t *testing.T) {
-	t.Parallel()
+// replaceDamagedFile returns an error if a restored store lacks links after the replacement of a damaged file by an intact copy.
+// laterFileCount files follow that one.
+func replaceDamagedFile(t *testing.T, laterFileCount int) (violation error) {
+	t.Helper()
 	f := &adoptionFixture{workload: newWorkload(0), t: t, fs: vfs.NewMem()}
 	f.model.deliveries = extendBranch(nil, 1, 20, startTime)
 	f.paths = archiveBranch(t, f.fs, f.model.deliveries)
+	path := f.paths[len(f.paths)-1-laterFileCount]
 	var intact []byte
-	editFile(t, f.fs, f.paths[1], func(content []byte) []byte {
+	editFile(t, f.fs, path, func(content []byte) []byte {
 		intact = slices.Clone(content)
 		content[len(content)/2] ^= 1
 		return content
 	})
 	store := openRetainingStore(t, f.fs, testRetention)
-	listRemainingHoles := func() []Hole {
+	hasAllLinks := func() bool {
 		requireNoError(t, f.importArchive(store))
 		listAllDamage(t, store, f.model.deliveries)
 		_, err := store.RepairFromFiles(t.Context())
 		requireNoError(t, err)
-		return store.ListDamage()
+		return len(store.ListDamage()) == 0 && store.archive.getLinkCount() == uint64(len(f.model.deliveries))
 	}
-	if len(listRemainingHoles()) == 0 {
-		t.Fatal("the store lists no damage, expected the links of the damaged file")
+	if hasAllLinks() {
+		t.Fatal("the store has all links, expected that it lacks those of the damaged file")
 	}
-	editFile(t, f.fs, f.paths[1], func([]byte) []byte { return intact })
-	var violation error
-	if holes := listRemainingHoles(); len(holes) > 0 {
-		violation = fmt.Errorf("the holes are %v after the replacement of %s, expected none", holes, f.paths[1])
+	editFile(t, f.fs, path, func([]byte) []byte { return intact })
+	if !hasAllLinks() {
+		return fmt.Errorf("the store has %d links and the holes %v after the replacement of %s, expected all %d",
+			store.archive.getLinkCount(), store.ListDamage(), path, len(f.model.deliveries))
 	}
-	knownbug.ExpectFailure(t, "F584", violation)
+	return nil
+}
+
+func TestRestoreUsesTheReplacementOfADamagedFile(t *testing.T) {
+	t.Parallel()
+	requireNoError(t, replaceDamagedFile(t, 2))
+}
+
+func TestRestoreUsesTheReplacementOfADamagedNewestFile(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, "F584", replaceDamagedFile(t, 0))
 }

@@ -84,6 +84,8 @@ type retentionState struct {
 	importedFiles map[periodfile.File]bool
 	// searchedLinks has the damage that RepairFromFiles has looked for in all files. Only that uses it.
 	searchedLinks holeSet
+	// invalidFiles has the change time of each file that those searches have found wrong.
+	invalidFiles map[periodfile.File]time.Time
 	// isImportDue is true from the opening of a copy, or the start of an import, until an import has accounted for all files.
 	isImportDue atomic.Bool
 	// pendingImport is nil unless importFiles has more steps.

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"time"
 
 	"github.com/hillcrest-clearing/quorate/evidence"
 	"github.com/hillcrest-clearing/quorate/internal/disk"
@@ -162,6 +163,15 @@ func (d *Directory) MeasureFile(file File) (int64, error) {
 		return 0, err
 	}
 	return info.Size(), nil
+}
+
+// ReadChangeTime returns the disk.GetChangeTime of file.
+func (d *Directory) ReadChangeTime(file File) (time.Time, error) {
+	info, err := d.fs.Stat(d.getFilePath(file))
+	if err != nil {
+		return time.Time{}, err
+	}
+	return disk.GetChangeTime(info), nil
 }
 
 // CheckFile reads all of file from the disk, and checks its checksums. It calls visit with each link of its span.
