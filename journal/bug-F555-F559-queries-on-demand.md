@@ -32,3 +32,5 @@ The rest is thus outside the query itself, probably in waking threads. A block a
 
 **Tests.** `TestWideSourceMakesAVoteLateOnlyAfterAFreeze`, `TestEquallyWideSourcesRevealAShortFreeze`, `TestQueriesOnDemandCauseNoSecondBan`, `TestSourceThatAnswersWithinTheTimeoutServesEveryCaller`
 and `TestMemberWithSourceOnItsHostNoticesACommonFreezeThroughItsPeers`.
+
+[A later change](bug-K80-F556-F558-samples-for-every-statement.md) closes F558 and narrows F556.

@@ -59,3 +59,5 @@ Beyond `n/f` repair delays, these two runs are equal at every node:
 A message from one of the others would then arrive in run B before it was sent, unless it takes 0.4 s in run A. So in both runs the round trips between the two sets exceed 0.4 s throughout.
 With the usual round trips, pings and anchors show that no counter has moved against another. That excludes freezes in turn, and leaves a common freeze or a common lie, where a refusal is allowed.
 Slow repetitions are thus not shown to be undetectable on a healthy network. Comparing the peers' counters is a fix left to try. The three pairs of the first table hold.
+
+[The comparison](bug-K2-peer-counters.md) has since been built, and replaces the test that was expected to fail.

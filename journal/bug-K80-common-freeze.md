@@ -123,3 +123,5 @@ A separate model-run check tried to refute this section with real processes.
 
 **"Cannot tell" is too strong for loss.** With 2% of the packets lost, the backoff grows and the queries are mostly off: 4 stamps and 8 answers were 5 s early. A repeated query would have separated
 the runs. That is a choice of cost, since a loss looks like a silent rate limit, and no impossibility.
+
+[A later change](bug-K80-F556-F558-samples-for-every-statement.md) covers release times, checkpoints, slow sources and lost queries.

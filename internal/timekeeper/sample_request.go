@@ -31,6 +31,8 @@ const (
 	// A server may also ban a client above some rate. DENY, or banPollCount polls in a row that time out after
 	// a query on demand, suspend the requests until banHoldTime after the last of those.
 	banPollCount, banHoldTime = 3, time.Hour
+	// If that recurs within banRecurrenceTime after they have resumed, it was no outage, and they stay suspended.
+	banRecurrenceTime = time.Minute
 )
 
 var errNoSample = fmt.Errorf("%w: time_source does not answer, so a freeze of this machine would go unnoticed", clock.ErrUnavailable)
@@ -50,11 +52,13 @@ type sampleRequests struct {
 	suspendedUntil atomic.Int64
 
 	// Only pollSource uses the fields below. hasQueriedSincePoll and lostPollCount start anew with each answered poll.
-	budget                ratelimit.Bucket
-	hasQueriedSincePoll   bool
-	lostPollCount         int
-	backoff               time.Duration
-	lossDebt, answerCount int
+	budget              ratelimit.Bucket
+	hasQueriedSincePoll bool
+	lostPollCount       int
+	backoff             time.Duration
+	// banHold is the suspension for the last ban, or 0. It lasts until the counter value banHoldEndsAt.
+	banHold, banHoldEndsAt time.Duration
+	lossDebt, answerCount  int
 }
 
 // numberedSample is the result of the query with the number queryNumber, which starts at 1.
@@ -127,11 +131,18 @@ func (k *Keeper) detectBan(err error) {
 	if !r.hasQueriedSincePoll || r.lostPollCount < banPollCount {
 		return
 	}
-	r.suspendedUntil.Store(int64(k.config.Counter.Read() + banHoldTime))
+	now := k.config.Counter.Read()
 	if r.lostPollCount == banPollCount {
+		hasRecurred := r.banHold != 0 && now < r.banHoldEndsAt+banRecurrenceTime
+		if r.banHold = banHoldTime; hasRecurred {
+			r.banHold = evidence.MaxCounter
+		}
 		k.config.Logger.Warn("time source has stopped answering after queries on demand, which are now suspended: "+
-			"if its server limits the rate, set time_poll_interval above its default", "duration", banHoldTime)
+			"if its server limits the rate, set time_poll_interval above its default",
+			"duration", banHoldTime, "until_restart", hasRecurred)
 	}
+	r.banHoldEndsAt = now + r.banHold
+	r.suspendedUntil.Store(int64(r.banHoldEndsAt))
 }
 
 // IsSourceResponsive reports whether QuerySource can be expected to get a sample that counts at the counter value now.

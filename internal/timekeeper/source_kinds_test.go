@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/hillcrest-clearing/quorate/internal/testkit/knownbug"
+	"github.com/hillcrest-clearing/quorate/internal/testkit/testroster"
 	"github.com/hillcrest-clearing/quorate/internal/timesource"
 )
 
@@ -142,6 +143,26 @@ func TestQueriesOnDemandCauseNoSecondBan(t *testing.T) {
 				}
 			})
 		})
+	}
+}
+
+// The counter's jump stands for the hour of the suspension. An outage after a longer time says nothing about the first.
+func TestBanThatRecursAtOnceEndsTheQueriesOnDemand(t *testing.T) {
+	for delay, isResumed := range map[time.Duration]bool{0: false, 2 * banRecurrenceTime: true} {
+		member := new(machine)
+		config := newTestConfig(t, testroster.NewGroup(4), 0, nil)
+		config.Counter = member
+		keeper := New(config)
+		keeper.requests.isSourceResponsive.Store(true)
+		for range 2 {
+			keeper.detectBan(nil)
+			keeper.requests.hasQueriedSincePoll = true
+			keeper.detectBan(timesource.ErrDenied)
+			member.counterJump += banHoldTime + delay
+		}
+		if keeper.IsSourceResponsive(member.Read()) != isResumed {
+			t.Errorf("IsSourceResponsive is %t with %s between the suspensions, expected %t", !isResumed, delay, isResumed)
+		}
 	}
 }
 
