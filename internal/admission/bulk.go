@@ -17,6 +17,10 @@ const (
 	maxBacklogBytes = 256 << 10
 	// backlogOverhead is the memory that a deferred message takes beyond its bytes.
 	backlogOverhead = 64
+	// The side blocks above pacedBlockBytes of all peers together pass at one byte in pacedByteTime, after one of them.
+	// That is twice their sustained rate, so it only spreads those that are due together.
+	pacedBlockBytes, pacedByteTime                   = 64 << 10, sideBlockByteCost * ordinaryDivisor / 2
+	reservedDivisor, ordinaryDivisor, exposedDivisor = 3, 5, 100
 )
 
 // IsBulk reports whether a message of kind can hold any number of signatures. Such a message
@@ -44,10 +48,13 @@ type bulkBudgets struct {
 	// selfRelaying is charged for the blocks and certificates of all ordinary peers. While it is
 	// in debt they have no burst, since hundreds of bursts at once would take seconds.
 	selfRelaying ratelimit.Bucket
+	// largeBlocks paces the side blocks: those of members that are no relay.
+	largeBlocks ratelimit.Bucket
+	// sideBlockCost is the least price of an ordinary peer's last block.
+	sideBlockCost time.Duration
 }
 
 func newBulkBudgets(memberCount int) bulkBudgets {
-	const reservedDivisor, ordinaryDivisor, exposedDivisor = 3, 5, 100
 	return bulkBudgets{
 		reserved: newBulkShare(memberCount, reservedDivisor),
 		ordinary: newBulkShare(memberCount, ordinaryDivisor),
@@ -69,9 +76,27 @@ func (c *Controller) exceedsBulkBudget(now time.Duration, peer int, kind wire.Ki
 	share := c.getBulkShare(peer)
 	burst := bulkBurst / share.divisor
 	if share == c.ordinary && isRelayed(kind) && c.selfRelaying.GetDelay(now, bulkBurst) > 0 {
-		burst = 0
+		if burst = 0; kind == wire.KindCertificate {
+			burst = c.sideBlockCost // A finisher's certificate follows its block at once.
+		}
 	}
 	return peer != c.relays.Current && share.GetDebt(now, peer) > burst
+}
+
+// tryStartBulk reports whether the driver may process data, a bulk message of peer, now.
+func (c *Controller) tryStartBulk(now time.Duration, peer int, data []byte) bool {
+	kind := wire.Kind(data[0])
+	if c.exceedsBulkBudget(now, peer, kind) {
+		return false
+	}
+	if kind != wire.KindBlock || len(data) <= pacedBlockBytes || c.isRelay(peer) {
+		return true
+	}
+	if c.largeBlocks.GetDelay(now, PollInterval) > 0 {
+		return false
+	}
+	c.largeBlocks.Charge(now, time.Duration(len(data))*pacedByteTime)
+	return true
 }
 
 func (c *Controller) chargeBulk(now time.Duration, peer int, kind wire.Kind, cost time.Duration) {
@@ -90,14 +115,18 @@ func (c *Controller) computeBulkCost(peer int, kind wire.Kind, size int, work Wo
 	if kind == wire.KindBlock {
 		cost += voteCost
 		if share := c.getBulkShare(peer); share == c.ordinary {
-			// Honest members that relay for themselves together send at most half as many blocks as the relay may.
-			cost = max(cost, 2*local.ComputeTiming(c.roster).MinCycleTime/share.divisor)
+			// Honest members that relay for themselves together send at most half as many blocks as the relay.
+			c.sideBlockCost = 2 * max(work.CycleTime, local.ComputeTiming(c.roster).MinCycleTime) / share.divisor
+			cost = max(cost, c.sideBlockCost)
+		}
+		if !c.isRelay(peer) {
+			cost = max(cost, time.Duration(size)*sideBlockByteCost)
 		}
 	}
 	// The engine's work depends on its state, so no estimate from the message bounds it.
 	cost = max(cost, work.EngineTime)
 	supply, isSupply := work.Message.(*wire.Supply)
-	if size > maxBacklogBytes && !c.isRelay(peer) && (kind == wire.KindBlock || isSupply && supply.Purpose == wire.PurposePush) {
+	if size > maxBacklogBytes && !c.isRelay(peer) && isSupply && supply.Purpose == wire.PurposePush {
 		cost = max(cost, time.Duration(size)*lockedByteCost)
 	}
 	if isSupply {
@@ -146,17 +175,19 @@ const (
 // AdmitMessage decides on data, a message of the broadcast protocol. It keeps no reference to data.
 func (c *Controller) AdmitMessage(now time.Duration, peer int, data []byte) Verdict {
 	kind, backlog, size := wire.Kind(data[0]), &c.peers[peer].backlog, len(data)+backlogOverhead
-	if !IsBulk(kind) || !backlog.isDraining && !c.exceedsBulkBudget(now, peer, kind) {
+	if !IsBulk(kind) || !backlog.isDraining && c.tryStartBulk(now, peer, data) {
 		return Process
 	}
 	// One message may overfill the backlog, unless nothing waits for it or it is too large.
-	isDroppable := kind == wire.KindBlock || wire.IsPush(data) || transport.UsesSharedBuffer(c.roster, len(data))
+	isPaced := !backlog.isDraining && !c.exceedsBulkBudget(now, peer, kind)
+	isDroppable := kind == wire.KindBlock && !isPaced || wire.IsPush(data) || transport.UsesSharedBuffer(c.roster, len(data))
 	if backlog.isFull() || backlog.bytes+size > maxBacklogBytes && isDroppable && peer != c.relays.Current {
-		c.chargeDropped(now, peer, kind, len(data))
+		c.chargeDropped(now, peer, data)
 		return Skip
 	}
 	backlog.messages = append(backlog.messages, bytes.Clone(data))
 	backlog.countMessage(data, 1)
+	c.chargeDeferred(now, peer, data, 1)
 	if backlog.isDraining {
 		return Skip
 	}
@@ -164,9 +195,18 @@ func (c *Controller) AdmitMessage(now time.Duration, peer int, data []byte) Verd
 	return Drain
 }
 
-func (c *Controller) chargeDropped(now time.Duration, peer int, kind wire.Kind, size int) {
-	c.chargeControl(now, peer, EstimateCost(size, 0))
-	c.chargeUnsolicited(now, peer, kind, size, false)
+// chargeDeferred takes the sign of countMessage. A block counts as unsolicited while it waits, so a flood fills no backlog for free.
+func (c *Controller) chargeDeferred(now time.Duration, peer int, data []byte, sign int) {
+	if wire.Kind(data[0]) == wire.KindBlock && !c.isRelay(peer) {
+		c.chargeUnsolicited(now, peer, sign*len(data))
+	}
+}
+
+func (c *Controller) chargeDropped(now time.Duration, peer int, data []byte) {
+	c.chargeControl(now, peer, EstimateCost(len(data), 0))
+	if c.isUnsolicitedWhenDropped(now, peer, data) || wire.Kind(data[0]) == wire.KindBlock && c.peers[peer].isExposed {
+		c.chargeUnsolicited(now, peer, len(data))
+	}
 }
 
 // TakeDeferred returns the next message of peer's backlog, for the driver to process. If data is nil and
@@ -177,11 +217,12 @@ func (c *Controller) TakeDeferred(now time.Duration, peer int) (data []byte, isE
 		*pending = backlog{}
 		return nil, true
 	}
-	if data = pending.messages[0]; c.exceedsBulkBudget(now, peer, wire.Kind(data[0])) {
+	if data = pending.messages[0]; !c.tryStartBulk(now, peer, data) {
 		return nil, false
 	}
 	pending.messages[0] = nil
 	pending.messages = pending.messages[1:]
 	pending.countMessage(data, -1)
+	c.chargeDeferred(now, peer, data, -1)
 	return data, false
 }

@@ -128,6 +128,7 @@ func TestFullBacklogDropsBlocksAndPausesForOtherMessages(t *testing.T) {
 	} {
 		c := newTestController(61)
 		c.ChargeMessage(0, other, wire.KindBlock, 1, Work{EngineTime: time.Minute})
+		c.RecordSent(0, other, &wire.Query{}, 0)
 		c.AdmitMessage(0, other, test.data)
 		if c.AdmitMessage(0, other, test.data); c.IsPaused(0, other) != test.isPaused || c.control.GetDebt(0, other) == 0 {
 			t.Errorf("%s: expected that IsPaused is %t, and a charge for the dropped message", test.name, test.isPaused)

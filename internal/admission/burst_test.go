@@ -1,11 +1,9 @@
 package admission
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
-	"github.com/hillcrest-clearing/quorate/internal/testkit/knownbug"
 	"github.com/hillcrest-clearing/quorate/internal/wire"
 )
 
@@ -50,19 +48,25 @@ func TestPacedBurstsTakeOneCoreAndLeaveHonestPeersTheirs(t *testing.T) {
 	}
 }
 
-// A message is priced only once it has been verified.
 func TestFirstMessagesOfAFloodStayWithinOneCore(t *testing.T) {
-	const memberCount = 1000
-	c, floodTime := newTestController(memberCount), time.Duration(0)
-	work := Work{SignatureCount: wire.MaxChainLength * c.roster.GetQuorumSize()}
-	for peer := memberCount - c.roster.GetFaultBound(); peer < memberCount; peer++ {
-		for ; !c.IsPaused(0, peer); floodTime += EstimateCost(0, work.SignatureCount) {
-			c.ChargeMessage(0, peer, wire.KindSubmit, 0, work)
+	const memberCount, supplier = 1000, 5
+	for _, kind := range []wire.Kind{wire.KindSubmit, wire.KindBlock, wire.KindSupply, wire.KindAnswer, wire.KindLockReply} {
+		c, data, floodTime := newTestController(memberCount), buildMessage(kind, 2), time.Duration(0)
+		work := Work{SignatureCount: wire.MaxChainLength * c.roster.GetQuorumSize()}
+		for peer := memberCount - c.roster.GetFaultBound(); peer < memberCount; peer++ {
+			for ; !c.IsPaused(0, peer) && c.AdmitMessage(0, peer, data) == Process; c.ChargeMessage(0, peer, kind, 0, work) {
+				if c.AdmitSignatures(0, peer, data, work.SignatureCount) {
+					floodTime += EstimateCost(0, work.SignatureCount)
+				}
+			}
+		}
+		if floodTime == 0 || floodTime > time.Second {
+			t.Errorf("a whole chain of kind %d from each faulty member takes %s together, expected at most 1s", kind, floodTime)
+		}
+		c.RecordSent(0, supplier, &wire.Fetch{}, 0)
+		if !c.AdmitSignatures(0, supplier, buildMessage(wire.KindLockReply, 2), work.SignatureCount) ||
+			!c.AdmitSignatures(0, current, data, work.SignatureCount) || !c.AdmitSignatures(0, other, data, memberCount) {
+			t.Errorf("a flood of kind %d excludes a requested reply, the relay, or a single certificate", kind)
 		}
 	}
-	var violation error
-	if floodTime > time.Second {
-		violation = fmt.Errorf("one submission of a whole chain by each faulty member takes %s together, expected at most 1s", floodTime)
-	}
-	knownbug.ExpectFailure(t, "K25", violation)
 }

@@ -33,6 +33,7 @@ type Controller struct {
 	peers []peer
 	controlBudgets
 	bulkBudgets
+	unsolicitedBudgets
 	// forwarding pays for what this node passes on for roots other than the current relay, and relayForwarding for that one.
 	forwarding      *ratelimit.FairShare
 	relayForwarding ratelimit.Bucket
@@ -42,6 +43,10 @@ type peer struct {
 	isExposed  bool
 	aloneUntil time.Duration
 	backlog    backlog
+	// Until replyAwaitedUntil, the peer may answer a request of this node.
+	replyAwaitedUntil time.Duration
+	// votedBlockCount is the blockCount at the peer's last vote.
+	votedBlockCount int
 }
 
 // NewController returns the Controller of member self, with no relay and no debts.
@@ -51,7 +56,8 @@ func NewController(roster *evidence.Roster, self int) *Controller {
 		roster: roster, self: self, peers: make([]peer, memberCount),
 		relays:         NoRelays,
 		controlBudgets: newControlBudgets(memberCount), bulkBudgets: newBulkBudgets(memberCount),
-		forwarding: ratelimit.NewFairShare(memberCount, 2, 1),
+		forwarding:         ratelimit.NewFairShare(memberCount, 2, 1),
+		unsolicitedBudgets: unsolicitedBudgets{unsolicited: ratelimit.NewFairShare(memberCount, 1, 1)},
 	}
 }
 
@@ -61,7 +67,11 @@ func (c *Controller) SetRelays(relays broadcast.Relays) (isReplaced bool) {
 	if relays.Current != c.relays.Current {
 		c.relayForwarding = ratelimit.Bucket{}
 	}
-	c.relays = relays
+	wasRelay, wasCurrent := c.isRelay(c.self), c.relays.Current == c.self
+	if c.relays = relays; !wasRelay && c.isRelay(c.self) || !wasCurrent && relays.Current == c.self {
+		// A sender that has submitted early must not wait.
+		c.unsolicited = ratelimit.NewFairShare(len(c.peers), 1, 1)
+	}
 	return isReplaced
 }
 
@@ -74,7 +84,7 @@ func (c *Controller) IsPaused(now time.Duration, peer int) bool {
 	if peer == c.relays.Current {
 		return c.peers[peer].backlog.isFull()
 	}
-	return c.peers[peer].backlog.pausesPeer() || c.exceedsControlBudgets(now, peer)
+	return c.peers[peer].backlog.pausesPeer() || c.exceedsControlBudgets(now, peer) || c.exceedsUnsolicitedBudget(now, peer)
 }
 
 // MayVerifyInGroup reports whether peer's submission may share a batch of signature checks, which an invalid one spoils.
@@ -95,6 +105,8 @@ type Work struct {
 	// EngineTime is the time in the engine, and DeliveredCount the number of batches that it delivered meanwhile.
 	EngineTime     time.Duration
 	DeliveredCount int
+	// CycleTime is the engine's GetCycleTime, or 0 if it is unknown.
+	CycleTime time.Duration
 }
 
 // ChargeMessage charges peer for a message of kind and size that the driver has processed.
@@ -115,5 +127,12 @@ func (c *Controller) ChargeMessage(now time.Duration, peer int, kind wire.Kind, 
 	if submit, isSubmit := work.Message.(*wire.Submit); isSubmit && c.isRelay(c.self) {
 		c.chargeControl(now, peer, time.Duration(len(submit.Entries))*chainCost)
 	}
-	c.chargeUnsolicited(now, peer, kind, size, work.IsInvalid)
+	switch {
+	case work.IsInvalid || kind == wire.KindSubmit && !c.isRelay(c.self) || kind == wire.KindBlock && c.peers[peer].isExposed:
+		c.chargeUnsolicited(now, peer, size)
+	case kind == wire.KindSubmit && c.relays.Current == c.self:
+		c.submissionsAwaitedUntil = now + c.getRequestLifetime()
+	case kind == wire.KindVote:
+		c.recordVote(now, peer, size)
+	}
 }

@@ -35,11 +35,18 @@ func (c *Controller) SelectPath(now time.Duration, peer int, message wire.Messag
 		// A reply is charged only once it is encoded, so peer can queue many requests before the first charge pauses it.
 		return Dropped
 	}
+	if block, isBlock := message.(*wire.Block); isBlock && !c.admitsSideBlock(now, block) {
+		return Dropped
+	}
+	if push, isSupply := message.(*wire.Supply); isSupply && peer == broadcast.AllPeers && !c.admitsPushToAll(now, push) {
+		return Dropped
+	}
 	return Direct
 }
 
 // RecordSent notes that the engine's message, of size bytes, has left for peer, which may be broadcast.AllPeers.
 func (c *Controller) RecordSent(now time.Duration, peer int, message wire.Message, size int) {
+	c.recordRequest(now, peer, message.GetKind())
 	if block, isBlock := message.(*wire.Block); isBlock {
 		for _, link := range block.Proposed {
 			c.refundEntry(now, link.Subject, nil)

@@ -35,6 +35,9 @@ func (c *Controller) AdmitArrival(now time.Duration, peer int, data []byte, arri
 	} else {
 		c.ChargeMessage(now, peer, wire.Kind(data[0]), len(data), Work{IsInvalid: err != nil})
 	}
+	if arrival != nil && !arrival.IsNew && !c.isRelay(peer) {
+		c.chargeUnsolicited(now, peer, len(data))
+	}
 	if dissemination.IsBundleFor(data, c.self) {
 		c.chargeControl(now, peer, time.Duration(len(data))*replyByteCost)
 	}

@@ -118,3 +118,6 @@ func (v View) GetUnsyncedBytes() int64 { return v.roles.writes.GetUnsyncedBytes(
 
 // GetLoad returns the estimate by which the caller paces its background work.
 func (v View) GetLoad() local.Load { return v.roles.member.Load }
+
+// GetCycleTime returns the recent time from a block of the relay to its certificate.
+func (v View) GetCycleTime() time.Duration { return v.roles.member.CycleTime }

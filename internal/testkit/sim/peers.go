@@ -209,6 +209,8 @@ func (l *peerLayer) processData(peer int, data []byte) {
 		if l.hosts[peer].isHonest() {
 			l.failf("encoding", "%s rejects a message of the honest member %d: %v", l.host, peer, decoded.err)
 		}
+	}
+	if work.IsInvalid || !l.budgets.AdmitSignatures(l.readCounter(), peer, data, work.SignatureCount) {
 		l.budgets.ChargeMessage(l.readCounter(), peer, kind, size, work)
 		return
 	}
@@ -216,6 +218,7 @@ func (l *peerLayer) processData(peer int, data []byte) {
 		countBefore := l.engine.GetCounters().DeliveredBatches
 		l.receiveMessage(peer, work.Message)
 		work.IsExposed, work.DeliveredCount = new(l.engine.IsExposed(peer)), int(l.engine.GetCounters().DeliveredBatches-countBefore)
+		work.CycleTime = l.engine.GetCycleTime()
 		l.budgets.ChargeMessage(l.readCounter(), peer, kind, size, work)
 	})
 }

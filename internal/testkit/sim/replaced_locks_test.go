@@ -35,7 +35,7 @@ func newLockReplacer(sender *host, batchCount int) *lockReplacer {
 	return r
 }
 
-// collectChain has the members echo another stamp of the entries, and keeps the certificate.
+// collectChain has the members echo another stamp of the entries, and keeps the certificate. Its block bypasses the budgets, as that of a relay does.
 func (r *lockReplacer) collectChain(t *testing.T) {
 	t.Helper()
 	round, head := r.getTrueTime(), r.head
@@ -57,17 +57,19 @@ func (r *lockReplacer) collectChain(t *testing.T) {
 	for index := range block.votes {
 		block.votes[index].Interval = evidence.Interval{Earliest: round, Latest: round}
 	}
+	r.runsPeerLayer = false
 	r.adversary.sendCrafted(r.host, block.Block, listMembers(r.roster)...)
+	r.runsPeerLayer = true
 }
 
-// revealChain attaches the next hidden chain to a block, which also takes the relay's privilege.
+// revealChain pushes the next hidden chain, which costs less than in a block. It adds a block that takes the relay's privilege.
 func (r *lockReplacer) revealChain(receivers ...int) {
 	round := r.getTrueTime()
 	link, err := r.roster.BuildLink(r.head, r.signOpening(r.head), round)
 	if err == nil && len(r.hidden) > 0 {
-		block := wire.NewBlock(r.roster, r.member, round, buildProposal(link))
-		block.Locks, r.hidden = r.hidden[0], r.hidden[1:]
-		r.adversary.sendCrafted(r.host, block, receivers...)
+		r.adversary.sendCrafted(r.host, &wire.Supply{Purpose: wire.PurposePush, Locks: r.hidden[0]}, receivers...)
+		r.adversary.sendCrafted(r.host, wire.NewBlock(r.roster, r.member, round, buildProposal(link)), receivers...)
+		r.hidden = r.hidden[1:]
 	}
 }
 

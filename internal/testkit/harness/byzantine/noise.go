@@ -133,15 +133,18 @@ func repeatEnvelopes(m *member) {
 
 // floodRelays submits the same large batch, which follows a gap in the sequences, to every honest member again and
 // again. It also has all of them but the relay lock another one, so that each spends its own budget to finish it.
+// The submissions of many members get them paused, so every fifth one omits those. The others still exhaust that budget.
 func floodRelays(m *member) {
-	const stepsPerLock = 4
+	const stepsPerLock, positionsPerLocker = 4, 5
 	body, getRelay, stepCount := make([]byte, evidence.MaxBodySize), followRelay(m), 0
 	var batch evidence.Entry
 	takeOverChain(m, 250*time.Millisecond, func(c *ownChain, head evidence.Head) {
 		if batch == nil {
 			batch = c.getBatch(head, uint64(m.roster.Limits.WindowBytes/2), body)
 		}
-		m.sendMessage(&wire.Submit{Entries: []evidence.Entry{batch}}, m.honest...)
+		if m.position%positionsPerLocker != 1 {
+			m.sendMessage(&wire.Submit{Entries: []evidence.Entry{batch}}, m.honest...)
+		}
 		if stepCount++; stepCount%stepsPerLock != 1 {
 			return
 		}

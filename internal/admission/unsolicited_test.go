@@ -1,0 +1,127 @@
+package admission
+
+import (
+	"testing"
+	"time"
+
+	"github.com/hillcrest-clearing/quorate/evidence"
+	"github.com/hillcrest-clearing/quorate/internal/broadcast"
+	"github.com/hillcrest-clearing/quorate/internal/wire"
+)
+
+func buildPush(size int) []byte {
+	data := buildMessage(wire.KindSupply, size)
+	data[1] = byte(wire.PurposePush)
+	return data
+}
+
+func buildLargeBlock(size int) *wire.Block {
+	return buildBlock(&evidence.Batch{PayloadSummary: evidence.PayloadSummary{Size: uint32(size)}}, 1)
+}
+
+// receiveBulk handles data of peer and its backlog as a node does, and returns the number of bytes that it has processed.
+func receiveBulk(c *Controller, now time.Duration, peer int, data []byte) (processedBytes int) {
+	if data == nil || c.AdmitMessage(now, peer, data) != Process {
+		data, _ = c.TakeDeferred(now, peer)
+	}
+	if data != nil {
+		c.ChargeMessage(now, peer, wire.Kind(data[0]), len(data), Work{})
+	}
+	return len(data)
+}
+
+// floodBytes has the last f members send data whenever they are not paused, and returns the bytes that c reads and processes.
+func floodBytes(c *Controller, now time.Duration, data []byte) (readBytes, processedBytes int) {
+	const maxCount = 100
+	for peer := len(c.peers) - c.roster.GetFaultBound(); peer < len(c.peers); peer++ {
+		processedBytes += receiveBulk(c, now, peer, nil)
+		for count := 0; count < maxCount && !c.IsPaused(now, peer); count++ {
+			readBytes, processedBytes = readBytes+len(data), processedBytes+receiveBulk(c, now, peer, data)
+		}
+	}
+	return readBytes, processedBytes
+}
+
+func TestFloodOfSideBlocksIsReadAndLockedWithinCommonRates(t *testing.T) {
+	const size, duration, readRate, lockRate, pacedLockRate = 96 << 10, 20 * time.Second, 3_000_000, 1_000_000, 2_000_000
+	for _, relay := range []int{current, self} {
+		for _, memberCount := range []int{61, 301, 1000} {
+			c, readBytes, lockedBytes := newTestController(memberCount), 0, 0
+			c.SetRelays(broadcast.Relays{Current: relay, Successor: successor, Previous: previous})
+			faultBound := c.roster.GetFaultBound()
+			for now := time.Duration(0); now < duration; now += PollInterval {
+				read, locked := floodBytes(c, now, buildMessage(wire.KindBlock, size))
+				readBytes, lockedBytes = readBytes+read, lockedBytes+locked
+				maxLockedBytes := min(3*size+int(now.Seconds()*pacedLockRate), 3*size*faultBound+int(now.Seconds()*lockRate))
+				maxReadBytes := 2*int(c.roster.Limits.WindowBytes) + 7*size*faultBound + int(now.Seconds()*readRate)
+				if lockedBytes == 0 || lockedBytes > maxLockedBytes || readBytes > maxReadBytes {
+					t.Fatalf("member %d of %d has read %d bytes and processed %d after %s, expected at most %d and %d",
+						self, memberCount, readBytes, lockedBytes, now, maxReadBytes, maxLockedBytes)
+				}
+			}
+		}
+	}
+}
+
+func TestDroppedSuppliesPauseTheirPeerUnlessTheyAreRequested(t *testing.T) {
+	const size = 1 << 20
+	for _, test := range []struct {
+		data    []byte
+		request wire.Message
+	}{{buildPush(size), &wire.Block{}}, {buildMessage(wire.KindLockReply, 8*size), &wire.LockRequest{}}} {
+		for _, isRequested := range []bool{false, true} {
+			c := newTestController(61)
+			if c.ChargeMessage(0, other, wire.KindBlock, 1, Work{EngineTime: time.Minute}); isRequested {
+				c.RecordSent(0, other, test.request, 0)
+			}
+			for range 5 {
+				c.AdmitMessage(0, other, test.data)
+			}
+			if c.exceedsUnsolicitedBudget(0, other) == isRequested {
+				t.Errorf("messages of kind %d with isRequested %t: expected a pause exactly without a request", test.data[0], isRequested)
+			}
+		}
+	}
+}
+
+// The recipient is flooded, and drops every block and push of the honest member, which tries both in each step.
+func TestOwnBlocksAndPushesStayWithinTheShareAtAFloodedPeer(t *testing.T) {
+	const duration = time.Minute
+	for _, size := range []int{40 << 10, 160 << 10, evidence.MaxPayloadSize} {
+		recipient, sender, sentCount := newTestController(61), newTestController(61), 0
+		block := buildLargeBlock(size)
+		push := &wire.Supply{Purpose: wire.PurposePush, Locks: []evidence.Delivery{{Link: block.Proposed[0]}}}
+		recipient.ChargeMessage(0, other, wire.KindBlock, 1, Work{EngineTime: time.Hour})
+		recipient.AdmitMessage(0, other, buildPush(maxBacklogBytes-backlogOverhead))
+		for now := time.Duration(0); now < duration; now += PollInterval {
+			floodBytes(recipient, now, buildMessage(wire.KindBlock, 96<<10))
+			for message, data := range map[wire.Message][]byte{block: buildMessage(wire.KindBlock, size), push: buildPush(size)} {
+				if sender.SelectPath(now, broadcast.AllPeers, message) != Dropped {
+					recipient.AdmitMessage(now, other, data)
+					sentCount++
+				}
+			}
+			if recipient.IsPaused(now, other) {
+				t.Fatalf("messages of %d bytes pause the honest member after %s", size, now)
+			}
+		}
+		if sentCount < 10 {
+			t.Errorf("the honest member sends %d messages of %d bytes, expected at least 10", sentCount, size)
+		}
+	}
+}
+
+func TestQuorumOfVotesAdmitsTheNextLargeSideBlock(t *testing.T) {
+	c, block := newTestController(7), buildLargeBlock(evidence.MaxPayloadSize)
+	c.SelectPath(0, broadcast.AllPeers, block)
+	c.RecordSent(0, broadcast.AllPeers, block, 0)
+	for _, voter := range []int{1, 2, 2, 3, 4} {
+		if c.SelectPath(0, broadcast.AllPeers, block) != Dropped {
+			t.Fatalf("the next block leaves before the vote of member %d", voter)
+		}
+		c.ChargeMessage(0, voter, wire.KindVote, 1, Work{})
+	}
+	if c.SelectPath(0, broadcast.AllPeers, block) != Direct {
+		t.Error("the next block does not leave after a quorum of votes")
+	}
+}
