@@ -128,7 +128,9 @@ func (c *Controller) ChargeMessage(now time.Duration, peer int, kind wire.Kind, 
 		c.chargeControl(now, peer, time.Duration(len(submit.Entries))*chainCost)
 	}
 	switch {
-	case work.IsInvalid || kind == wire.KindSubmit && !c.isRelay(c.self) || kind == wire.KindBlock && c.peers[peer].isExposed:
+	case work.IsInvalid:
+		c.chargeUnsolicited(now, peer, max(size, minUselessBytes))
+	case kind == wire.KindSubmit && !c.isRelay(c.self) || kind == wire.KindBlock && c.peers[peer].isExposed:
 		c.chargeUnsolicited(now, peer, size)
 	case kind == wire.KindSubmit && c.relays.Current == c.self:
 		c.submissionsAwaitedUntil = now + c.getRequestLifetime()

@@ -36,7 +36,7 @@ func (c *Controller) AdmitArrival(now time.Duration, peer int, data []byte, arri
 		c.ChargeMessage(now, peer, wire.Kind(data[0]), len(data), Work{IsInvalid: err != nil})
 	}
 	if arrival != nil && !arrival.IsNew && !c.isRelay(peer) {
-		c.chargeUnsolicited(now, peer, len(data))
+		c.chargeUnsolicited(now, peer, max(len(data), minUselessBytes))
 	}
 	if dissemination.IsBundleFor(data, c.self) {
 		c.chargeControl(now, peer, time.Duration(len(data))*replyByteCost)

@@ -12,6 +12,8 @@ import (
 const (
 	// unsolicitedByteTime limits the unsolicited messages of all peers together to 2 MB/s.
 	unsolicitedByteTime = 500 * time.Nanosecond
+	// A useless message counts as at least minUselessBytes, since a short one costs a system call and often a wake-up.
+	minUselessBytes = 4 << 10
 	// sentBurstBytes holds a batch of the greatest size. floodBurst, which each peer has during a flood, leaves room for small messages.
 	sentBurstBytes       = evidence.MaxPayloadSize + 16<<10
 	floodBurst           = (sentBurstBytes + 48<<10) * unsolicitedByteTime

@@ -9,7 +9,7 @@ import (
 const (
 	// A forwarder may pass on useless envelopes of uselessBurstBytes, and then one byte in n times uselessByteTime.
 	// Each counts uselessEnvelopeBytes more than its size. Those rates stay below the ones at which package admission pauses it.
-	uselessBurstBytes, uselessEnvelopeBytes, uselessByteTime = 16 << 20, 2500, 8 * time.Nanosecond
+	uselessBurstBytes, uselessEnvelopeBytes, uselessByteTime = 16 << 20, 25_000, 8 * time.Nanosecond
 	// refusalInterval spaces the refusals to one forwarder, and each holds for refusalLifetime.
 	refusalInterval, refusalLifetime = 50 * time.Millisecond, 10 * time.Second
 )
