@@ -58,7 +58,7 @@ func (l *Ledger) RestoreLocks(stored []evidence.Delivery) {
 
 // HandleBlock keeps the fresh links of block for its certificates, and reports whether one of those has come first.
 func (l *Ledger) HandleBlock(block *wire.Block, isOfGroupRelay bool) (hasCertificate bool) {
-	l.blocks.removeSettled(l.state)
+	l.blocks.removeSettled(l.state, l.locked)
 	record := l.blocks.addBlock(block, isOfGroupRelay)
 	if len(record.certificates) > 0 {
 		l.replayAfterBlock(isOfGroupRelay)

@@ -89,18 +89,41 @@ func (b *recentBlocks) addCertificate(certificate *evidence.Certificate, isOfGro
 	return record, isNewest
 }
 
-// removeSettled removes the oldest records while all their links are delivered or excluded, and no missing part is expected.
-func (b *recentBlocks) removeSettled(state *State) {
-	isPending := func(link *evidence.Link) bool { return link.Ready.Height > state.GetDeliveredHeight(link.Ready.Sender) }
-	isSettled := func(record *blockRecord) bool {
-		isComplete := record.hasBlock && len(record.certificates) > 0 || record.expiry < state.member.Now.Time.Earliest
-		return isComplete && !slices.ContainsFunc(record.proposed, isPending)
-	}
+// removeSettled removes the records that no certificate will need. It stops at the first that awaits a missing part or an ancestor,
+// since later certificates may confirm its links. A link that is locked or rejected holds no other record, or one
+// faulty sender could keep the list full, and each replay would delay a vote.
+func (b *recentBlocks) removeSettled(state *State, locked map[evidence.Digest]*evidence.Link) {
 	for _, list := range [...]*recordList{&b.ofGroupRelays, &b.ofOthers} {
-		for len(list.records) > 0 && isSettled(list.records[0]) {
-			list.removeRecord(0)
+		for index := 0; index < len(list.records); {
+			record := list.records[index]
+			isExpired := record.expiry < state.member.Now.Time.Earliest
+			hasPendingLink, lacksAncestor := record.findPendingLinks(state, locked)
+			// A lagging member gets the certificates of expired blocks within the next few.
+			isPartExpected := !isExpired || hasPendingLink && len(list.records)-index <= maxInFlightCount
+			if lacksAncestor || isPartExpected && (!record.hasBlock || len(record.certificates) == 0) {
+				break
+			}
+			if hasPendingLink && isPartExpected {
+				index++
+			} else {
+				list.removeRecord(index)
+			}
 		}
 	}
+}
+
+// findPendingLinks reports whether a link of r is above the delivered height, and whether such a link is certified and not locked.
+func (r *blockRecord) findPendingLinks(state *State, locked map[evidence.Digest]*evidence.Link) (hasPendingLink, lacksAncestor bool) {
+	for index, link := range r.proposed {
+		if link.Ready.Height <= state.GetDeliveredHeight(link.Ready.Sender) {
+			continue
+		}
+		isEcho := func(certificate *evidence.Certificate) bool { return state.member.Roster.EchoesIndex(certificate, index, link) }
+		if hasPendingLink = true; locked[link.Ready.Digest] == nil && slices.ContainsFunc(r.certificates, isEcho) {
+			return true, true
+		}
+	}
+	return hasPendingLink, false
 }
 
 // updateSize follows a change of record. Above the limit, it evicts the oldest records of the relay that has the most bytes.

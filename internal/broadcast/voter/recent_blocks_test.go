@@ -116,3 +116,26 @@ func TestCertificatesOfOneBlockAreBounded(t *testing.T) {
 	}
 	roletest.RequireEqual(t, "certificate count", len(node.ledger.blocks.ofGroupRelays.records[0].certificates), maxInFlightCount)
 }
+
+func TestUndeliveredLinkOfOneSenderHoldsNoLaterRecord(t *testing.T) {
+	for _, isRejected := range []bool{false, true} {
+		node, head := startNode(t)
+		block := node.buildBlock(roletest.Relay, node.BuildOpeningLink(roletest.Other, 1, nil))
+		votes := node.certifyBlock(block).Votes
+		if isRejected {
+			votes[0].Reject(0)
+		}
+		node.ledger.HandleBlock(block, true)
+		node.handleCertificate(node.NewCertificate(block.Header, votes))
+		for range 20 {
+			head = node.buildLink(head)
+			block = node.buildBlock(roletest.Relay, head)
+			node.ledger.HandleBlock(block, true)
+			node.handleCertificate(node.certifyBlock(block))
+			node.handleCertificate(node.Confirm(node.GetTime(), head.Ready))
+			node.AdvanceTime(node.Limits.BlockLifetime / 2)
+		}
+		node.requireHeights(21, 21)
+		roletest.RequireBetween(t, "record count", len(node.ledger.blocks.ofGroupRelays.records), 1, 2*maxInFlightCount)
+	}
+}
