@@ -102,7 +102,7 @@ func ListBehaviors() []string {
 
 // installBehavior gives m the tactics of the behavior called name.
 func (m *member) installBehavior(name string) error {
-	m.actionKinds = actionKinds[name]
+	m.actionKinds, m.isMixed = actionKinds[name], name == Mixed || name == MixedRelays
 	name, extraTactics := m.resolveMix(name)
 	tactics, isKnown := behaviors[name]
 	if !isKnown {

@@ -33,6 +33,8 @@ type member struct {
 	// position is the member's index among the faulty ones, of which the first was the relay.
 	position int
 	seed     uint64
+	// isMixed is true if the faulty members have different behaviors.
+	isMixed bool
 	// firstRelay is the member at position 0.
 	firstRelay int
 	// peers are all other members, the faulty ones first.

@@ -133,19 +133,21 @@ func repeatEnvelopes(m *member) {
 
 // floodRelays submits the same large batch, which follows a gap in the sequences, to every honest member again and
 // again. It also has all of them but the relay lock another one, so that each spends its own budget to finish it.
-// The submissions of many members get them paused, so every fifth one omits those. The others still exhaust that budget.
+// The submissions of several members get them paused, and their blocks would expire. So three take the budget for locks, and the
+// others that for submissions.
 func floodRelays(m *member) {
-	const stepsPerLock, positionsPerLocker = 4, 5
+	const stepsPerLock, maxLockerCount = 4, 3
+	isAlone, isLocker := m.isMixed || m.countFaulty() == 1, m.position > 0 && m.position <= maxLockerCount
 	body, getRelay, stepCount := make([]byte, evidence.MaxBodySize), followRelay(m), 0
 	var batch evidence.Entry
 	takeOverChain(m, 250*time.Millisecond, func(c *ownChain, head evidence.Head) {
 		if batch == nil {
 			batch = c.getBatch(head, uint64(m.roster.Limits.WindowBytes/2), body)
 		}
-		if m.position%positionsPerLocker != 1 {
+		if isAlone || !isLocker {
 			m.sendMessage(&wire.Submit{Entries: []evidence.Entry{batch}}, m.honest...)
 		}
-		if stepCount++; stepCount%stepsPerLock != 1 {
+		if stepCount++; stepCount%stepsPerLock != 1 || !isAlone && !isLocker {
 			return
 		}
 		if locks := m.echoSubjects(m.honest, head, c.getBatch(head, 1, body)); locks != nil {
