@@ -50,8 +50,8 @@ type bulkBudgets struct {
 	selfRelaying ratelimit.Bucket
 	// largeBlocks paces the side blocks: those of members that are no relay.
 	largeBlocks ratelimit.Bucket
-	// sideBlockCost is the least price of an ordinary peer's last block.
-	sideBlockCost time.Duration
+	// sideBlockTime is the time in which a share repays the least price of a block.
+	sideBlockTime time.Duration
 }
 
 func newBulkBudgets(memberCount int) bulkBudgets {
@@ -77,7 +77,7 @@ func (c *Controller) exceedsBulkBudget(now time.Duration, peer int, kind wire.Ki
 	burst := bulkBurst / share.divisor
 	if share == c.ordinary && isRelayed(kind) && c.selfRelaying.GetDelay(now, bulkBurst) > 0 {
 		if burst = 0; kind == wire.KindCertificate {
-			burst = c.sideBlockCost // A finisher's certificate follows its block at once.
+			burst = c.sideBlockTime / share.divisor // A finisher's certificate follows its block at once.
 		}
 	}
 	return peer != c.relays.Current && share.GetDebt(now, peer) > burst
@@ -89,7 +89,7 @@ func (c *Controller) tryStartBulk(now time.Duration, peer int, data []byte) bool
 	if c.exceedsBulkBudget(now, peer, kind) {
 		return false
 	}
-	if kind != wire.KindBlock || len(data) <= pacedBlockBytes || c.isRelay(peer) {
+	if kind != wire.KindBlock || len(data) <= pacedBlockBytes || !c.sendsSideBlocks(now, peer) {
 		return true
 	}
 	if c.largeBlocks.GetDelay(now, PollInterval) > 0 {
@@ -110,18 +110,16 @@ func (c *Controller) chargeBulk(now time.Duration, peer int, kind wire.Kind, cos
 	}
 }
 
-func (c *Controller) computeBulkCost(peer int, kind wire.Kind, size int, work Work) time.Duration {
+func (c *Controller) computeBulkCost(now time.Duration, peer int, kind wire.Kind, size int, work Work) time.Duration {
 	cost := EstimateCost(size, work.SignatureCount)
 	if kind == wire.KindBlock {
-		cost += voteCost
-		if share := c.getBulkShare(peer); share == c.ordinary {
-			// Honest members that relay for themselves together send at most half as many blocks as the relay.
-			c.sideBlockCost = 2 * max(work.CycleTime, local.ComputeTiming(c.roster).MinCycleTime) / share.divisor
-			cost = max(cost, c.sideBlockCost)
+		byteCost := lockedByteCost
+		if c.sendsSideBlocks(now, peer) {
+			byteCost = sideBlockByteCost
 		}
-		if !c.isRelay(peer) {
-			cost = max(cost, time.Duration(size)*sideBlockByteCost)
-		}
+		// Honest members that relay for themselves together send at most half as many blocks as the relay.
+		c.sideBlockTime = 2 * max(work.CycleTime, local.ComputeTiming(c.roster).MinCycleTime)
+		cost = max(cost+voteCost, c.sideBlockTime/c.getBulkShare(peer).divisor, time.Duration(size)*byteCost)
 	}
 	// The engine's work depends on its state, so no estimate from the message bounds it.
 	cost = max(cost, work.EngineTime)
@@ -197,7 +195,7 @@ func (c *Controller) AdmitMessage(now time.Duration, peer int, data []byte) Verd
 
 // chargeDeferred takes the sign of countMessage. A block counts as unsolicited while it waits, so a flood fills no backlog for free.
 func (c *Controller) chargeDeferred(now time.Duration, peer int, data []byte, sign int) {
-	if wire.Kind(data[0]) == wire.KindBlock && !c.isRelay(peer) {
+	if wire.Kind(data[0]) == wire.KindBlock && c.sendsSideBlocks(now, peer) {
 		c.chargeUnsolicited(now, peer, sign*len(data))
 	}
 }

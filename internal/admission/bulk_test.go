@@ -86,7 +86,7 @@ func TestSupplyIsFreeOnlyInProportionToItsDeliveries(t *testing.T) {
 	costs := map[int]time.Duration{0: time.Second, 1: 900 * time.Millisecond, 10: messageCost, 12: messageCost}
 	for deliveredCount, expected := range costs {
 		work := Work{Message: supply, EngineTime: time.Second, DeliveredCount: deliveredCount}
-		if actual := c.computeBulkCost(other, wire.KindSupply, 0, work); actual != expected {
+		if actual := c.computeBulkCost(0, other, wire.KindSupply, 0, work); actual != expected {
 			t.Errorf("cost with %d deliveries is %s, expected %s", deliveredCount, actual, expected)
 		}
 	}

@@ -21,6 +21,9 @@ const PollInterval = ratelimit.DefaultRepayInterval
 // invalidMessagePenalty is how long a peer's submissions are verified alone after an invalid message.
 const invalidMessagePenalty = 10 * time.Minute
 
+// afterNextBlock as peer.relaysUntil stands for one block lifetime after the peer's next block.
+const afterNextBlock = -1
+
 // NoRelays is the state of a new Controller.
 var NoRelays = broadcast.Relays{Current: broadcast.NoRelay, Successor: broadcast.NoRelay, Previous: broadcast.NoRelay}
 
@@ -43,6 +46,8 @@ type peer struct {
 	isExposed  bool
 	aloneUntil time.Duration
 	backlog    backlog
+	// Until relaysUntil, the peer's blocks may be of a term that has ended.
+	relaysUntil time.Duration
 	// Until replyAwaitedUntil, the peer may answer a request of this node.
 	replyAwaitedUntil time.Duration
 	// votedBlockCount is the blockCount at the peer's last vote.
@@ -65,18 +70,29 @@ func NewController(roster *evidence.Roster, self int) *Controller {
 func (c *Controller) SetRelays(relays broadcast.Relays) (isReplaced bool) {
 	isReplaced = c.relays.Current == c.self && relays.Current != c.self
 	if relays.Current != c.relays.Current {
-		c.relayForwarding = ratelimit.Bucket{}
+		if c.relayForwarding = (ratelimit.Bucket{}); c.relays.Current != broadcast.NoRelay {
+			c.peers[c.relays.Current].relaysUntil = afterNextBlock
+		}
+		if relays.Current == c.self {
+			// A sender that has submitted early must not wait.
+			c.unsolicited = ratelimit.NewFairShare(len(c.peers), 1, 1)
+		}
 	}
-	wasRelay, wasCurrent := c.isRelay(c.self), c.relays.Current == c.self
-	if c.relays = relays; !wasRelay && c.isRelay(c.self) || !wasCurrent && relays.Current == c.self {
-		// A sender that has submitted early must not wait.
-		c.unsolicited = ratelimit.NewFairShare(len(c.peers), 1, 1)
-	}
+	c.relays = relays
 	return isReplaced
 }
 
 func (c *Controller) isRelay(member int) bool {
 	return member == c.relays.Current || member == c.relays.Successor || member == c.relays.Previous
+}
+
+// sendsSideBlocks reports whether the blocks of peer are for itself alone. After quick changes, those of several terms are under way.
+func (c *Controller) sendsSideBlocks(now time.Duration, peer int) bool {
+	relaysUntil := &c.peers[peer].relaysUntil
+	if *relaysUntil == afterNextBlock && peer != c.relays.Current {
+		*relaysUntil = now + c.roster.Limits.BlockLifetime
+	}
+	return peer != c.relays.Current && peer != c.relays.Successor && now >= *relaysUntil
 }
 
 // IsPaused reports whether the driver must not read peer's next message yet, so that TCP slows peer down.
@@ -118,7 +134,7 @@ func (c *Controller) ChargeMessage(now time.Duration, peer int, kind wire.Kind, 
 	}
 	switch {
 	case IsBulk(kind):
-		c.chargeBulk(now, peer, kind, c.computeBulkCost(peer, kind, size, work))
+		c.chargeBulk(now, peer, kind, c.computeBulkCost(now, peer, kind, size, work))
 	case work.SignatureCount == 0 && (work.Message != nil || work.IsTimeMessage):
 		c.chargeControl(now, peer, EstimateCost(size, 0)+stepCost)
 	default:
@@ -130,7 +146,8 @@ func (c *Controller) ChargeMessage(now time.Duration, peer int, kind wire.Kind, 
 	switch {
 	case work.IsInvalid:
 		c.chargeUnsolicited(now, peer, max(size, minUselessBytes))
-	case kind == wire.KindSubmit && !c.isRelay(c.self) || kind == wire.KindBlock && c.peers[peer].isExposed:
+	case kind == wire.KindSubmit && c.self != c.relays.Current && c.self != c.relays.Successor,
+		kind == wire.KindBlock && c.peers[peer].isExposed:
 		c.chargeUnsolicited(now, peer, size)
 	case kind == wire.KindSubmit && c.relays.Current == c.self:
 		c.submissionsAwaitedUntil = now + c.getRequestLifetime()

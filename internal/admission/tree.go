@@ -35,7 +35,7 @@ func (c *Controller) AdmitArrival(now time.Duration, peer int, data []byte, arri
 	} else {
 		c.ChargeMessage(now, peer, wire.Kind(data[0]), len(data), Work{IsInvalid: err != nil})
 	}
-	if arrival != nil && !arrival.IsNew && !c.isRelay(peer) {
+	if arrival != nil && !arrival.IsNew && c.sendsSideBlocks(now, peer) {
 		c.chargeUnsolicited(now, peer, max(len(data), minUselessBytes))
 	}
 	if dissemination.IsBundleFor(data, c.self) {

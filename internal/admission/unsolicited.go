@@ -42,10 +42,10 @@ type unsolicitedBudgets struct {
 }
 
 // exceedsUnsolicitedBudget allows each peer two windows, which an honest sender may have on the way to a replaced relay.
-// Once all peers together have used that much, only a recent relay still allows it.
+// Once all peers together have used that much, only a replaced relay still allows it.
 func (c *Controller) exceedsUnsolicitedBudget(now time.Duration, peer int) bool {
 	debt, burst := c.unsolicited.GetDebt(now, peer), 2*time.Duration(c.roster.Limits.WindowBytes)*unsolicitedByteTime
-	if c.unsolicited.GetTotalDebt() > burst && (c.isRelay(c.self) || now >= c.submissionsAwaitedUntil) {
+	if c.unsolicited.GetTotalDebt() > burst && (c.self == c.relays.Current || now >= c.submissionsAwaitedUntil) {
 		burst = floodBurst
 	}
 	return debt > burst
@@ -68,7 +68,7 @@ func (c *Controller) isRequested(now time.Duration, peer int, data []byte) bool 
 func (c *Controller) isUnsolicitedWhenDropped(now time.Duration, peer int, data []byte) bool {
 	switch kind := wire.Kind(data[0]); {
 	case kind.IsBroadcast():
-		return kind == wire.KindBlock && !c.isRelay(peer)
+		return kind == wire.KindBlock && c.sendsSideBlocks(now, peer)
 	case wire.IsPush(data):
 		return now >= c.rivalsAwaitedUntil
 	}

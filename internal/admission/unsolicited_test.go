@@ -125,3 +125,17 @@ func TestQuorumOfVotesAdmitsTheNextLargeSideBlock(t *testing.T) {
 		t.Error("the next block does not leave after a quorum of votes")
 	}
 }
+
+func TestBlocksOfAnEarlierTermPauseTheirRelayOnlyAfterALifetime(t *testing.T) {
+	c, block := newTestController(61), buildMessage(wire.KindBlock, 512<<10)
+	c.SetRelays(broadcast.Relays{Current: successor, Successor: previous, Previous: other})
+	for _, now := range []time.Duration{time.Minute, time.Minute + c.roster.Limits.BlockLifetime} {
+		for range 4 {
+			floodBytes(c, now, block)
+			receiveBulk(c, now, current, block)
+		}
+		if isPaused := c.IsPaused(now, current); isPaused != (now > time.Minute) {
+			t.Errorf("IsPaused is %t at %s, expected a pause only a block lifetime after the first block", isPaused, now)
+		}
+	}
+}
