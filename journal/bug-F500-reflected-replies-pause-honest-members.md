@@ -6,7 +6,14 @@ Their routes named a victim as the collector. The victim paused all honest membe
 **Cause.** `Tree.handleEnvelope` replies to each new envelope, to the collector that `findCollector` reads from the root's own routes, also in a group without collectors.
 Unlike forwarding, that reply has no rate. The collector charges each replying member, out of half a core for all of them.
 
-**Open.** No fix was tried in the product. The direction is to charge the root `n` times the collector's cost for each reply to a third member, as `admitForwarding` does,
-and to reply directly beyond that. Ignoring `IsCollected` without `usesCollectors` ends the test's case of 61 members, but not that of a larger group.
+**Fix.** `AdmitArrival` decides on the reply as on a copy, and `Tree.SendReceipt` follows it. The root pays `n` times the collector's cost, and beyond its rate the reply goes to the root itself.
+No member gets both a copy and the reply, so one charge covers an envelope. A collector no longer charges for tags, which only the root checks.
 
-**Test.** `TestFaultyRootCannotMakeACollectorPauseHonestMembers` is expected to fail.
+**Options.** Ignoring `IsCollected` in a small group leaves the large ones. A rate inside the tree cannot tell the relay from `f` faulty roots, so those could force all votes onto the direct path.
+
+**The same mistake.** The faulty members below an honest collector chose the number of its bundles, and it cannot check their tags. The root charged it for both.
+A bundle is now free while it has no more replies than the root has routed through that collector.
+
+**Cost.** None measured. The original script passes at 184,000 envelopes a second.
+
+**Tests.** `TestFaultyRootCannotMakeACollectorPauseHonestMembers`, also with the relay as the root, and `TestFaultyMembersCannotHaveTheirCollectorCharged`.

@@ -6,6 +6,8 @@ and all answered each poll with heights of 0 after 17 ms. A member with 25 to 40
 **Cause.** Each honest reply has the replaced lock, so it counts only after `Poll.repeatRequests`. That shares `demandRate` with `sendDemandedRequests`, and has half of its burst.
 A faulty peer is reached at once, and is asked again for each demand. Those requests keep the debt above the repetitions' burst.
 
-**Open.** No fix was tried in the product. The direction is a separate rate for the repetitions, or a share for each peer.
+**Fix.** The repetitions have a rate of their own, which no reply can spend on demands. They take turns, and each peer has one in a repeat interval, so the faulty peers get at most a third.
 
-**Test.** `TestFalseRepliesDoNotStarveTheRepetitionsOfAPoll` is expected to fail.
+**Cost.** A member can send 300 requests a second, where it could send 200.
+
+**Test.** `TestFalseRepliesDoNotStarveTheRepetitionsOfAPoll`.
