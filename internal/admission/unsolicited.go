@@ -32,7 +32,8 @@ type unsolicitedBudgets struct {
 	unsolicited *ratelimit.FairShare
 	// signatureChecks pays, before their verification, for the unsolicited messages with more signatures than one certificate.
 	signatureChecks ratelimit.Bucket
-	// Until submissionsAwaitedUntil, windows may be on their way to this node as a relay. Until rivalsAwaitedUntil, pushes may answer its block.
+	// Until submissionsAwaitedUntil, windows may be on their way to this node as a relay.
+	// Until rivalsAwaitedUntil, pushes may answer its block.
 	submissionsAwaitedUntil, rivalsAwaitedUntil time.Duration
 	// sentBytes pays for this node's pushes to all peers, and for its side blocks. A quorum of votes refunds lastBlockCost.
 	sentBytes     ratelimit.Bucket
@@ -78,7 +79,8 @@ func (c *Controller) isUnsolicitedWhenDropped(now time.Duration, peer int, data 
 // AdmitSignatures reports whether the driver verifies the signatureCount signatures of data. Otherwise it drops data,
 // and charges peer as if it had verified them. Each faulty peer could otherwise send one message of any price.
 func (c *Controller) AdmitSignatures(now time.Duration, peer int, data []byte, signatureCount int) bool {
-	if signatureCount <= len(c.peers)+wire.MaxSubmitEntryCount || c.isRelay(peer) || IsBulk(wire.Kind(data[0])) && c.isRequested(now, peer, data) {
+	isRequested := IsBulk(wire.Kind(data[0])) && c.isRequested(now, peer, data)
+	if isRequested || c.isRelay(peer) || signatureCount <= len(c.peers)+wire.MaxSubmitEntryCount {
 		return true
 	}
 	if c.signatureChecks.GetDelay(now, checkBurst) > 0 {
@@ -119,9 +121,10 @@ func (c *Controller) admitsSideBlock(now time.Duration, block *wire.Block) bool 
 
 // recordRequest notes which messages of peer, which may be broadcast.AllPeers for a block, this node's message of kind asks for.
 func (c *Controller) recordRequest(now time.Duration, peer int, kind wire.Kind) {
-	if kind == wire.KindBlock {
+	switch kind {
+	case wire.KindBlock:
 		c.rivalsAwaitedUntil, c.blockCount, c.voteCount = now+c.getRequestLifetime(), c.blockCount+1, 0
-	} else if kind == wire.KindFetch || kind == wire.KindQuery || kind == wire.KindLockRequest {
+	case wire.KindFetch, wire.KindQuery, wire.KindLockRequest:
 		c.peers[peer].replyAwaitedUntil = now + c.getRequestLifetime()
 	}
 }

@@ -118,7 +118,9 @@ func (r *blockRecord) findPendingLinks(state *State, locked map[evidence.Digest]
 		if link.Ready.Height <= state.GetDeliveredHeight(link.Ready.Sender) {
 			continue
 		}
-		isEcho := func(certificate *evidence.Certificate) bool { return state.member.Roster.EchoesIndex(certificate, index, link) }
+		isEcho := func(certificate *evidence.Certificate) bool {
+			return state.member.Roster.EchoesIndex(certificate, index, link)
+		}
 		if hasPendingLink = true; locked[link.Ready.Digest] == nil && slices.ContainsFunc(r.certificates, isEcho) {
 			return true, true
 		}

@@ -22,7 +22,8 @@ func (g *largeGroup) startBlockFlood(liar *host, size int, interval time.Duratio
 		if err != nil {
 			g.t.Fatal(err)
 		}
-		data := wire.Append(nil, wire.NewBlock(g.roster, liar.member, round, buildProposal(link)).SignSelfProposal(g.roster, placeholderSigner{}))
+		block := wire.NewBlock(g.roster, liar.member, round, buildProposal(link))
+		data := wire.Append(nil, block.SignSelfProposal(g.roster, placeholderSigner{}))
 		for _, victim := range g.senders {
 			if peers := victim.process.peers; len(peers.unread[liar.member]) == 0 {
 				*readBytes += len(data)

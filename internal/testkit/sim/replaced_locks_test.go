@@ -35,7 +35,8 @@ func newLockReplacer(sender *host, batchCount int) *lockReplacer {
 	return r
 }
 
-// collectChain has the members echo another stamp of the entries, and keeps the certificate. Its block bypasses the budgets, as that of a relay does.
+// collectChain has the members echo another stamp of the entries, and keeps the certificate.
+// Its block bypasses the budgets, as that of a relay does.
 func (r *lockReplacer) collectChain(t *testing.T) {
 	t.Helper()
 	round, head := r.getTrueTime(), r.head
