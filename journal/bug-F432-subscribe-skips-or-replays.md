@@ -12,5 +12,5 @@ Found by a model-run check, on real processes. Python and Java have none of thes
 **Costs.**
 
 - If no listed node is live, `--from now` starts at one that has caught up, and can print older bulletins. Waiting would skip those of the wait.
-- A relative time with `--roster` waits for a quorum. A faulty node can make it earlier (F465), which repeats bulletins and skips none.
+- A relative time with `--roster` waits for a quorum. A faulty node can make it up to one maximal lag earlier, which repeats bulletins and skips none.
 - `--exec` forks once more for each run.

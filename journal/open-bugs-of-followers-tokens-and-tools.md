@@ -5,7 +5,6 @@ A model-run check found these, and no fix was attempted yet. Each test is marked
 | | How it shows | Cause | Direction | Test |
 | --- | --- | --- | --- | --- |
 | F464 | A follower archives nothing before it is live: with 120 MiB of history and a `data_dir` of 64 MiB, it never catches up. Retention does not free its full disk, and a standby does not start on one. | `maintainStore` passes time 0 unless the follower is live, and returns early if `CheckFiles` fails. `markLostVotes` rewrites a mark that exists. | Take the time of the latest attestation, archive after a failed write, and keep an existing mark. | `TestFollowerAppliesRetentionBeforeItIsLive` |
-| F465 | One faulty upstream keeps a follower live and stops all that follow it. It can also backdate `complete_through` and stop retention, block a repair, or hold the follower for 40 s. | A follower accepts 32 batches of nonces and adds one. Witnesses sign any past `Earliest`. `repairLinks` keeps a session that makes no progress. `timeoutShift` grows after a refused attestation. | Refuse an attestation that cannot be forwarded, bound its width, and end a session that repairs nothing. | `TestFollowerAcceptsOnlyAttestationsThatItCanForward` |
 | F466 | After a restore that undoes the addition of a member, a position that names it gets 400 at every node. A running verified subscription retries without end. | `readAfter` refuses an unknown sender. `FindRollbackFloor` needs a quorum of the undone roster, and the feed retries `ErrTwoSuccessors`. | Accept an unknown sender at or below the sequence floor, and report its loss. Judge the rival against the user's roster. | `TestPositionMayNameAMemberWhoseAdditionARestoreHasUndone` |
 | F486 | A read token that polls the outcome of a desk's next id makes that publish fail with 503. One desk's refused batches wrote 306 MB of audit log in 20 s. | `/v1/outcome` fences the id for any reader. The `submit` line precedes admission, without a limit. | Fence only for a token that may publish the id. Commit the line after admission, or charge it to the name. | `TestReadTokenBlocksNoPublish` |
 | F487 | `roster sign --leave` signs a successor with the firm's identity key under another name. `sign` also accepts a retired node key, and `status` omits a first roster's protocol. | `CheckOwnRemoval` compares names, and signatures go by key. `refuseRetiredKeys` runs only in `roster next`. | Apply the rules of `next` in `sign` and `status`, compare keys, and print every signed term. | `TestLeavingFirmSignsNoEntryWithItsIdentityKey` |

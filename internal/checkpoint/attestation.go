@@ -39,6 +39,13 @@ func (m *Member) tickAttestations(now time.Duration, view *View) (isBusy bool) {
 			m.broadcastMessage(evidence.AppendCheckpointStatement(evidence.AppendDigest([]byte{kindAttestationRequest}, nonce), statement))
 		}
 	}
+	// A reader has no clock, and takes Earliest as the time through which it is complete. So a collector must not backdate it.
+	minEarliest := view.Time.Earliest.Add(-m.roster.ComputeMaxLag())
+	for collector, slot := range m.attestationWitness {
+		if slot.request != nil && slot.request.Earliest < minEarliest {
+			m.attestationWitness[collector].request = nil
+		}
+	}
 	return m.attestationWitness.decideRequests(view, m.signAttestation) || m.attestation != nil
 }
 

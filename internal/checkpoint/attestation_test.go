@@ -8,11 +8,11 @@ import (
 	"github.com/hillcrest-clearing/quorate/internal/attestation"
 )
 
-// Even with an Earliest of long ago, the heads cover what was delivered when the nonce was drawn.
+// Even with an Earliest of 2 s ago, the heads cover what was delivered when the nonce was drawn.
 func TestAttestationCoversTheDeliveriesBeforeItsNonce(t *testing.T) {
 	for seed := range uint64(12) {
 		s := newSimulation(t, []int{1, 4, 6, 13}[seed%4], seed)
-		for index, earliest := range []time.Duration{s.now + clockError, 0, 0} {
+		for index, earliest := range []time.Duration{s.now + clockError, 0, time.Second} {
 			nonce, expected := attestation.Nonce{byte(index)}, s.computeLengths(s.now)
 			result := s.members[len(s.members)-1].StartAttestation(s.now, startTime.Add(earliest), nonce)
 			s.runFor(time.Second)
@@ -57,5 +57,17 @@ func TestOldStatementGetsNoQuorumForANewNonce(t *testing.T) {
 	s.loadEnd += stepDuration
 	if count := countSignatures(attestation.Nonce{2}); count >= s.GetQuorumSize() {
 		t.Errorf("the old statement has %d signatures, expected less than a quorum", count)
+	}
+}
+
+func TestBackdatedAttestationGetsNoQuorum(t *testing.T) {
+	s := newSimulation(t, 4, 1)
+	s.runFor(2 * s.ComputeMaxLag())
+	for age, expected := range map[time.Duration]bool{s.ComputeMaxLag() / 2: true, 3 * s.ComputeMaxLag() / 2: false} {
+		result := s.members[3].StartAttestation(s.now, startTime.Add(s.now-age), attestation.Nonce{1})
+		s.runFor((collectionLifetimeCount + 1) * s.Limits.BlockLifetime)
+		if actual := len(result) > 0 && <-result != nil; actual != expected {
+			t.Errorf("an Earliest of %s ago is signed: %t, expected %t", age, actual, expected)
+		}
 	}
 }
