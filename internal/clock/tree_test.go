@@ -90,6 +90,7 @@ func (h *host) sendTransfers(forwarded Message) {
 func (h *host) receiveTreeMessage(peer int, wrapped *treeMessage, now time.Duration) (root int, message Message) {
 	incoming, _ := dissemination.ParseMessage(h.roster, peer, wrapped.data)
 	arrival := h.tree.HandleMessage(now, incoming)
+	h.tree.SendReceipt(now, arrival)
 	if h.sendTransfers(nil); arrival == nil {
 		return 0, nil
 	}
