@@ -67,7 +67,7 @@ func (n *Node) needsNarrowing(now time.Duration) bool {
 	}
 	// Pongs take some ticks to collect, and faulty members decide how wide the next round is.
 	// So only rounds that outlast those ticks count.
-	rounds, hasRounds := n.trusted.rounds.computeIntersection(now+n.timing.takeoverAge-n.timing.tickInterval, now, n.config.Drift)
+	rounds, hasRounds := n.trusted.rounds.computeIntersection(now+n.timing.takeoverAge, now, n.config.Drift)
 	isWide := !hasRounds || rounds.Project(now, n.config.Drift).GetWidth() > n.getNarrowWidth()
 	// The duration of rounds and of their votes does not count: faulty members could stop the pings with it.
 	canAfford := roundWorkFactor*max(n.load.verifyTime, n.load.timerDelay) < n.timing.tickInterval/2
