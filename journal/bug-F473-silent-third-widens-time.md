@@ -8,7 +8,7 @@ A trace of each round's phases, and of every honest node's width at each tick, s
 | Symptom | Cause | Fix |
 | --- | --- | --- |
 | `/v1/time` is 1.3 or 1.9 s wide, and takes as long. Trusted time was at most 179 ms wide in that run. | A freeze check's sample of 56 peers has too few honest ones. It asked more only after 625 ms, two or three times, and its answer spans the replies. | The check asks more at three times the delay of the first two fifths of its replies, which faulty peers can only shorten. |
-| Trusted time is 68 to 179 ms wide for 6 s, and up to 2 s in the simulator. | Pings began once the last narrow round had expired, and `f+1` pongs took 5 s. | They begin 4 s before that. Their rate triples until over `f` peers give narrow bounds that will last. |
+| Trusted time is 68 to 179 ms wide for 6 s, and up to 2 s in the simulator. | Pings began once the last narrow round had expired, and `f+1` pongs took 5 s. | They begin 5 s before that. Their rate triples until over `f` peers give narrow bounds that will last. |
 | Rounds after an outage are 1.25 s wide. | Each failure lengthened the wait for stragglers, and silent members used all of it. | An opener waits for no member that has ignored its last request. A phase without `n-f` nonces lengthens no wait. |
 | 93% are refused, with time 15 ms wide and no block for 10 s. | One timer that was 15 ms late during the handshakes made a host busy for a minute. 40% of the honest ones were, and a busy host blames no relay for 30 s after its start. So the silent relay stayed. | A host is busy from a mean delay of 42 ms at any size, as it was at 1,000 members. |
 
@@ -24,6 +24,19 @@ A trace of each round's phases, and of every honest node's width at each tick, s
 | `f` silent, or 300 ms late | 616 ms | Under 34 ms |
 | `f` give nonces and nothing else, at times not even those | 1,253 ms | Under 34 ms |
 | A faulty opener delays its paths by 1 s | 2,015 ms | Under 34 ms |
+
+The three that were also run at 1,000 members (silent, late, and the opener) stay under 34 ms too, with 87 to 165 messages a node and second.
+
+**The refusals** had further causes in the changes of relay, which F474's fixes removed. With those, single runs on a host with 14 to 22 core-s of steal time gave:
+
+| Case | Refused | Longest stall | `/v1/time` width, p99 | Latency, p50 / p99 |
+| --- | --- | --- | --- | --- |
+| 151, `silent`, twice | 0 | 371 and 817 ms | 92 and 43 ms | 337 / 1,342 and 230 / 1,354 ms |
+| 301, `silent`, 500/s | 0 | 2,131 ms | 120 ms | 447 / 4,104 ms |
+| 151, `withhold-votes` | 0 | 264 ms | 41 ms | 712 / 959 ms |
+| 151, `mixed`, with 64 core-s of steal time | **21%** | 1,446 ms | 165 ms | |
+
+In that last run trusted time was 5 to 15 ms wide. Blocks arrived after 50 to 110 ms, and the votes then waited 300 to 700 ms for the round that the relay had predicted.
 
 **Options that failed or were not taken.**
 

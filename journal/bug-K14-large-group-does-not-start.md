@@ -129,3 +129,27 @@ An idle group's round takes about 1 s. Under load each of its four phases takes 
 The rejoin's 1.6 million messages saturate it for about 10 s. So what remains needs a rejoin that is not all-to-all, or rounds whose opener does not handle each member's messages.
 
 The last run also showed 230,000 pings from omitted members, probably for a round that had expired, and such a round taking the role of leader back. Neither happens any more, which no run of 1,000 has confirmed.
+
+## Without IFMA, after the work on silent members
+
+One traced run of the unchanged scenario at `720e17f2`, alone on 32 cores, with [fewer freeze queries](freeze-queries-on-busy-hosts.md). **The group was not ready within 90 s,** so no load was applied. It used 28 to 34 cores throughout.
+
+| Seconds | What happened |
+| --- | --- |
+| 0 to 45 | Handshakes (19% of the run's profile), key tables (8%) and rosters (3%). Timers were 100 to 150 ms late. |
+| 47 to 51 | The first round. Trusted time was 2.3 s wide. |
+| 55 to 59 | The rejoin: 227,000 queries and 208,000 answers a second |
+| 59 to 95 | Few blocks. Rounds began every 4 to 6 s, and each phase took 0.1 to 2.4 s. The median width varied from 0.1 to 3.8 s. A node needed 410 to 750 ms for `n` signatures, so few sent pings. |
+
+Time messages took 20% of the profile. That is about 40 core-s for each round, or 17 µs for each of its 2.3 million signature checks, and so 10 of the 32 cores at all times. By the same figure a block's certificate takes 11 core-s.
+The polls' certificates took about 4 cores more. With `f` lying sources, a round also needs the nonce and a timely reading of each of the other 667 members, so one starved process fails it:
+with 301 members on 7 cores, rounds failed with all 301 readings present.
+
+| Option | Why it was not built |
+| --- | --- |
+| Only a quorum and a margin verify the bundle and the echo certificate | By calculation it saves under a quarter, and nothing beside silent members. |
+| Each member verifies a random part of the readings | A forged one must be missed by at most `f` of `2f+1`, so each would verify over half. |
+| Serve time from the echo certificate, and verify the ready certificate on request | A node could serve a round that it cannot prove. |
+| Pings on these hosts | 100,000 messages a second, at about 100 µs each, take another 10 cores. |
+
+So the scenario needs certificates whose verification does not grow with the group, and a start without `n²` handshakes and rejoin messages. Both change the protocol. `TestLargeGroupStartsOnOverloadedHosts` is now expected to fail.

@@ -77,7 +77,7 @@ func TestLargeGroupStartsOnOverloadedHosts(t *testing.T) {
 		violation = fmt.Errorf("%s cannot publish after %s and %d changes of relay",
 			g.hosts[slices.IndexFunc(g.hosts, isClosed)], timeout, g.hosts[0].getCounters().TermChanges)
 	}
-	knownbug.ReportRace(t, "K14", violation)
+	knownbug.ExpectFailure(t, "K14", violation)
 }
 
 func TestLargeGroupOnBusyHostsRefusesNothing(t *testing.T) {
