@@ -118,7 +118,7 @@ func (r *Relay) HandleSubmit(sender int, submit *wire.Submit) {
 	}
 	r.idleUntil = 0
 	if len(submit.Locks) > 0 && r.ports.AbsorbLinks(submit.Locks) {
-		r.queue.senders[sender].needsLocks = r.isGroupRelay
+		r.queue.senders[sender].needsLocks, r.queue.senders[sender].stepHeight = r.isGroupRelay, 0
 	}
 	head := r.ports.Chains.GetHead(sender)
 	if submit.LockedHeight >= max(1, head.Height) && submit.LockedDigest != head.Digest {
@@ -162,11 +162,24 @@ func (r *Relay) HandleLocked(link *evidence.Link, certificate *evidence.Certific
 			queued.failedHead = evidence.Head{}
 		}
 	} else if r.isGroupRelay {
-		// A step for this lock would compete with a fresh link in flight, whose outcome queues one.
-		if queued.hasForeignLock = true; !r.hasOpenProposal(link.Ready.Sender) {
+		switch queued.hasForeignLock = true; {
+		case r.hasOpenProposal(link.Ready.Sender):
+			// A step for this lock would compete with the fresh link, whose outcome queues one.
+		case certificate.Relay == link.Ready.Sender && !queued.isStepDue && !r.isInHandover():
+			// The sender has excluded this relay, so the voters echo the link again only once it is old.
+			r.QueueLinkConfirmation(link.Ready.Sender, link.Ready.Height)
+			queued.pausedUntil = r.member.Now.Counter + r.member.GetFinishingTimeout()
+		default:
 			r.QueueConfirmation(link.Ready.Sender)
 		}
 	}
+}
+
+// isOptionalSender reports whether the items of sender are likely to fail by its own doing, so that no other item waits for their votes.
+func (r *Relay) isOptionalSender(sender int) bool {
+	locks := r.ports.Chains.GetCertified(sender)
+	relaysItself := sender != r.member.Self && len(locks) > 0 && locks[len(locks)-1].Certificate.Relay == sender
+	return relaysItself || r.ports.IsExposed(sender) || r.queue.isRepeating(sender)
 }
 
 // QueueConfirmation has the next block confirm sender's last lock, or echo it again, if there is one.
@@ -353,8 +366,7 @@ func (r *Relay) sendBlock() *wire.Block {
 		member.Load.RecordBlock(estimateBlockSize(block))
 	}
 	r.arrivals.recordBlock(block, estimateBlockSize(block))
-	isOptional := func(sender int) bool { return r.ports.IsExposed(sender) || r.queue.isRepeating(sender) }
-	r.tallies = append(r.tallies, newTally(member, block, isOptional))
+	r.tallies = append(r.tallies, newTally(member, block, r.isOptionalSender))
 	r.markFirstAttempts(r.tallies[len(r.tallies)-1])
 	r.ports.HandleBlock(block)
 	return block

@@ -34,6 +34,10 @@ type senderLimits struct {
 	// Until claimedUntil, the group's relay is not privileged while claimedHeight, which the sender has proposed itself, is undelivered.
 	claimedHeight uint64
 	claimedUntil  time.Duration
+	// Until pushedUntil, the privileged proposer pushedTo gets no further copy of the locks that end with pushedCertificate.
+	pushedCertificate *evidence.Certificate
+	pushedTo          int
+	pushedUntil       time.Duration
 }
 
 // StartTerm gives a new relay what its predecessor has used or forfeited.
@@ -184,8 +188,13 @@ func (v *Voter) appendRivals(rivals []evidence.Delivery, block *wire.Block, send
 		return rivals
 	}
 	if isPrivileged {
+		limits, certificate := &v.limits[sender], locks[len(locks)-1].Certificate
+		if limits.pushedCertificate == certificate && limits.pushedTo == proposer && now < limits.pushedUntil {
+			return rivals
+		}
+		limits.pushedCertificate, limits.pushedTo, limits.pushedUntil = certificate, proposer, now+member.GetHandoverTime()
 		size := time.Duration(chain.SumPayloadSizes(chain.UnwrapLinks(locks)))
-		v.limits[sender].rivalRate.Charge(now, member.Timing.MinCycleTime+size*rivalByteTime)
+		limits.rivalRate.Charge(now, member.Timing.MinCycleTime+size*rivalByteTime)
 	} else {
 		v.chargeFinisher(proposer, locks)
 	}

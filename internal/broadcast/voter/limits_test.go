@@ -228,8 +228,17 @@ func TestRejectionPushesTheBlockingLocksToAPrivilegedProposer(t *testing.T) {
 			locked, rival := n.lock(n.buildLink(root)), n.buildLink(root)
 			n.requireEcho(n.buildLink(rival), false)
 			requirePush(n, locked)
+			n.AdvanceTime(n.Member.GetHandoverTime())
 			n.requireRepetition(roletest.Relay, n.startRound(), rival, false)
 			requirePush(n, locked)
+		},
+		"once in a handover, unless they change": func(n *testedNode, root *evidence.Link) {
+			for range 2 {
+				locked := n.lock(n.buildLink(root))
+				n.requireEcho(n.buildLink(root), false)
+				n.requireEcho(n.buildLink(root), false)
+				requirePush(n, locked)
+			}
 		},
 		"and after a replacement to a finisher": func(n *testedNode, root *evidence.Link) {
 			outranked := n.lock(n.buildLink(root))
