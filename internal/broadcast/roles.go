@@ -199,7 +199,7 @@ func (r *roles) handleSubmit(from int, submit *wire.Submit) {
 }
 
 func (r *roles) handleBlock(from int, block *wire.Block) {
-	r.sender.HandleBlock(from)
+	r.sender.HandleBlock(from, block.Proposed...)
 	r.handleCertificate(from, block.Previous)
 	isFromRelay := from == r.election.GetRelays().Current
 	if isFromRelay {

@@ -45,6 +45,9 @@ type proposal struct {
 	proposedAt time.Duration
 	// isSubmitted is true if the current relay has been sent subject.
 	isSubmitted bool
+	// wasProposed is true once a block has had a link of subject. blockCount counts the relay's blocks since that or the last witnesses.
+	wasProposed bool
+	blockCount  int
 	// wasLocked is true once subject has had a link with an echo certificate.
 	wasLocked bool
 	// isConfirmed is true while the delivery of subject waits only for the order across senders.
@@ -97,6 +100,10 @@ func (s *Sender) GetWindow() Window {
 	}
 	limits := s.window.computeLimits(s.opening.Incarnation, s.proposals)
 	limits.LeadTime = s.leadTime.getDuration()
+	if s.submitter.dependsOnWitness() && len(s.submitter.listUnlocked()) > 0 {
+		// A witness forwards few submissions, each of which has all entries that are not locked.
+		limits.MinSize = max(limits.MinSize, chain.BulkBatchSize/2)
+	}
 	if s.submitter.isHolding() && limits.MinSize == 0 {
 		limits.MinSize, limits.IsVoteDue = chain.BulkBatchSize, s.submitter.isVoteDue
 	}
@@ -166,11 +173,11 @@ func (s *Sender) AskWitnesses(asksAll bool) []evidence.Entry {
 	return s.submitter.askWitnesses(asksAll)
 }
 
-// HandleBlock precedes all other handling of a block of relay.
-func (s *Sender) HandleBlock(relay int) {
+// HandleBlock precedes all other handling of a block of relay, whose fresh links are proposed.
+func (s *Sender) HandleBlock(relay int, proposed ...*evidence.Link) {
 	if relay == s.submitter.relay {
 		s.submitter.submitProposals()
-		s.submitter.replaceWitnesses()
+		s.submitter.replaceWitnesses(proposed)
 		s.submitter.startHolding()
 	}
 }

@@ -18,11 +18,11 @@ const (
 	omittedAttemptCount = 2
 	// selfRelayLifetimeCount is the number of block lifetimes after which a sender that relays for itself tries the group's relay again.
 	selfRelayLifetimeCount = 5
-	// lateWitnessCount is the number of random peers that get a late entry with each block. One gets each other submission for
-	// some time after that. More would exceed the rates of the few witnesses that a faulty relay must serve.
-	lateWitnessCount = 2
-	// witnessByteTime is the time for each byte after which other witnesses may get the same entries.
-	witnessByteTime = 250 * time.Nanosecond
+	// lateWitnessCount random peers get the entries of a first report, and one gets each other submission for some time after that.
+	// A faulty relay must serve a sixth of all peers, so candidateWitnessCount get an entry that stays overdue.
+	lateWitnessCount, candidateWitnessCount = 2, 6
+	// witnessByteTime is the time for each byte and witness after which others may get the same entries.
+	witnessByteTime = 125 * time.Nanosecond
 )
 
 // submitter hands the outstanding entries to the group's relay, and repeats them while there is no progress. If the
@@ -42,6 +42,8 @@ type submitter struct {
 	// Until witnessedUntil, witnesses get each submission. That time quadruples with omissionCount, which counts the reports of this term.
 	witnessedUntil, nextWitnessesAt time.Duration
 	omissionCount                   int
+	// witnesses have got the last overdue entry, and the first gets each submission. nextWitnessesAt is 0 once they have succeeded.
+	witnesses []int
 	// nextLinksAt is when a relay's next request for links is answered.
 	nextLinksAt time.Duration
 	retryCount  uint64
@@ -64,7 +66,7 @@ func (s *submitter) recordEcho(relay int) {
 // setRelay only names the last lock. The new relay nearly always has it, and the certificates of all senders take 100 MB at 1,000 members.
 func (s *submitter) setRelay(relay int) {
 	s.relay, s.isRelayingItself, s.nextLinksAt, s.heldUntil = relay, false, 0, 0
-	s.attemptedAt, s.witnessedUntil, s.omissionCount = s.member.Now.Counter, 0, 0
+	s.attemptedAt, s.witnessedUntil, s.omissionCount, s.witnesses = s.member.Now.Counter, 0, 0, nil
 	var submit wire.Submit
 	if head := s.ports.Chains.GetHead(s.member.Self); len(s.ports.Chains.GetCertified(s.member.Self)) > 0 {
 		submit.LockedHeight, submit.LockedDigest = head.Height, head.Digest
@@ -112,17 +114,28 @@ func (s *submitter) sendSubmission(submit wire.Submit) {
 	case s.relay != local.NoMember:
 		s.member.Send(s.relay, new(submit))
 		if unlocked := s.listUnlocked(); len(submit.Entries) > 0 && len(unlocked) > 0 && s.isWitnessed() {
-			s.sendToWitnesses(1, listOldestEntries(unlocked))
+			peers := s.witnesses
+			if len(peers) == 0 {
+				peers = s.drawWitnesses(1)
+			}
+			s.sendToWitnesses(peers[:min(1, len(peers))], listOldestEntries(unlocked))
 		}
 	}
 }
 
-// sendToWitnesses submits entries to count random peers other than the relay. It may draw one twice.
-func (s *submitter) sendToWitnesses(count int, entries []evidence.Entry) {
+// drawWitnesses returns count random peers other than the relay. It may draw one twice.
+func (s *submitter) drawWitnesses(count int) (peers []int) {
 	for range count {
 		if peer, found := s.member.PickPeer(func(peer int) bool { return peer != s.relay }); found {
-			s.member.Send(peer, &wire.Submit{Entries: entries})
+			peers = append(peers, peer)
 		}
+	}
+	return peers
+}
+
+func (s *submitter) sendToWitnesses(peers []int, entries []evidence.Entry) {
+	for _, peer := range peers {
+		s.member.Send(peer, &wire.Submit{Entries: entries})
 	}
 }
 
@@ -139,19 +152,38 @@ func (s *submitter) isWitnessed() bool {
 	return s.member.Now.Counter < s.witnessedUntil && s.member.SpreadTime == 0 && !s.isRelayingItself
 }
 
-// replaceWitnesses follows each block of the relay. While an entry is overdue, other witnesses get it, since the last ones may be faulty,
-// or the relay may ignore them. A sender whose window is full has no further submission with which to do that.
-func (s *submitter) replaceWitnesses() {
-	const overdueCycleCount = 3
+func (s *submitter) dependsOnWitness() bool { return len(s.witnesses) > 0 && s.isWitnessed() }
+
+// replaceWitnesses follows each block of the relay. Once the relay has omitted this member, it gives an overdue entry to other witnesses,
+// since the last one may be faulty, or ignored. If they succeed, they are tried in turn. Random ones for each entry would mostly fail,
+// and the repetitions would exceed the rates of the few that a faulty relay must serve.
+func (s *submitter) replaceWitnesses(proposed []*evidence.Link) {
+	const overdueBlockCount, suspicionLifetimeCount = 3, 5
 	member, now, unlocked := s.member, s.member.Now.Counter, s.listUnlocked()
-	if len(unlocked) == 0 || !s.isWitnessed() || now-unlocked[0].proposedAt < overdueCycleCount*member.CycleTime {
+	if len(unlocked) == 0 {
 		return
 	}
-	if s.witnessedUntil = max(s.witnessedUntil, now+member.Timing.AnswerWindow/2); now >= s.nextWitnessesAt {
-		entries := listOldestEntries(unlocked)
-		s.sendToWitnesses(lateWitnessCount, entries)
-		s.nextWitnessesAt = now + time.Duration(chain.SumEntrySizes(entries))*witnessByteTime
+	oldest := unlocked[0]
+	isOldest := func(link *evidence.Link) bool { return link.Ready.Subject == oldest.subject.GetHeader().Digest }
+	if oldest.blockCount++; !oldest.wasProposed && slices.ContainsFunc(proposed, isOldest) {
+		oldest.wasProposed, oldest.blockCount, s.nextWitnessesAt = true, 0, 0
 	}
+	isSuspected := s.omissionCount > 0 && now < s.witnessedUntil+suspicionLifetimeCount*member.Roster.Limits.BlockLifetime
+	isOverdue := oldest.blockCount >= overdueBlockCount && now-oldest.proposedAt >= 2*member.CycleTime+member.Distance
+	if !isSuspected || !isOverdue || member.SpreadTime > 0 || s.isRelayingItself {
+		return
+	}
+	if s.witnessedUntil = max(s.witnessedUntil, now+member.Timing.AnswerWindow/2); now < s.nextWitnessesAt {
+		return
+	}
+	if len(s.witnesses) > 1 && s.nextWitnessesAt == 0 {
+		s.witnesses = s.witnesses[1:]
+	} else {
+		s.witnesses = s.drawWitnesses(candidateWitnessCount)
+	}
+	entries := listOldestEntries(unlocked)
+	s.sendToWitnesses(s.witnesses, entries)
+	oldest.blockCount, s.nextWitnessesAt = 1, now+time.Duration(len(s.witnesses))*time.Duration(chain.SumEntrySizes(entries))*witnessByteTime
 }
 
 // listOldestEntries returns the entry of the first of proposals, and those that follow while all are below chain.BulkBatchSize.
@@ -178,7 +210,7 @@ func (s *submitter) askWitnesses(asksAll bool) []evidence.Entry {
 	if asksAll {
 		s.member.Send(local.AllPeers, &wire.Submit{Entries: entries})
 	} else {
-		s.sendToWitnesses(lateWitnessCount, entries)
+		s.sendToWitnesses(s.drawWitnesses(lateWitnessCount), entries)
 	}
 	return entries
 }

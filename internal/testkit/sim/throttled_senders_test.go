@@ -15,7 +15,7 @@ import (
 // The relay takes the entries of the f busiest senders only from the other honest members, which thus have no cause to complain.
 func TestRelayThatServesSendersOnlyThroughSomeWitnessesStarvesNone(t *testing.T) {
 	t.Parallel()
-	const maxP99 = 150 * time.Millisecond
+	const maxP99, maxLaterP99 = 150 * time.Millisecond, 90 * time.Millisecond
 	f, recorder := startFailoverTrial(t)
 	recorder.measureFor(200 * time.Millisecond)
 	usual, relay, victims := recorder.getPercentile(99), f.getRelayHost(), f.senders[:f.roster.GetFaultBound()]
@@ -32,6 +32,9 @@ func TestRelayThatServesSendersOnlyThroughSomeWitnessesStarvesNone(t *testing.T)
 	var violation error
 	if recorder.getPercentile(99) > usual*3/2 {
 		violation = fmt.Errorf("%s, expected a p99 of at most %s", recorder, usual*3/2)
+	}
+	if recorder.measureFor(time.Second); recorder.getPercentile(99) > maxLaterP99 {
+		t.Errorf("in the third second: %s, expected a p99 of at most %s", recorder, maxLaterP99)
 	}
 	knownbug.ExpectFailure(t, "K200", violation)
 }
