@@ -166,9 +166,9 @@ func (r *Relay) HandleLocked(link *evidence.Link, certificate *evidence.Certific
 		case r.hasOpenProposal(link.Ready.Sender):
 			// A step for this lock would compete with the fresh link, whose outcome queues one.
 		case certificate.Relay == link.Ready.Sender && !queued.isStepDue && !r.isInHandover():
-			// The sender has excluded this relay, so the voters echo the link again only once it is old.
+			// The sender has excluded this relay, so the voters echo the link again only once it is old. Their lag bounds the wait.
 			r.QueueLinkConfirmation(link.Ready.Sender, link.Ready.Height)
-			queued.pausedUntil = r.member.Now.Counter + r.member.GetFinishingTimeout()
+			queued.pausedUntil = r.member.Now.Counter + min(r.member.GetFinishingTimeout(), r.member.Roster.ComputeMaxLag()/16)
 		default:
 			r.QueueConfirmation(link.Ready.Sender)
 		}

@@ -183,7 +183,7 @@ func (s *submitter) replaceWitnesses(proposed []*evidence.Link) {
 	}
 	entries := listOldestEntries(unlocked)
 	s.sendToWitnesses(s.witnesses, entries)
-	oldest.blockCount, s.nextWitnessesAt = 1, now+time.Duration(len(s.witnesses))*time.Duration(chain.SumEntrySizes(entries))*witnessByteTime
+	oldest.blockCount, s.nextWitnessesAt = 1, now+time.Duration(int64(len(s.witnesses))*chain.SumEntrySizes(entries))*witnessByteTime
 }
 
 // listOldestEntries returns the entry of the first of proposals, and those that follow while all are below chain.BulkBatchSize.
