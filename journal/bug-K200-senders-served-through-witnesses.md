@@ -30,6 +30,18 @@ These are the p99 of the second to fourth second, for one seed:
 The first second had 215 in all of these, because a sender that was itself a witness asked nobody at its first report. Now each first report asks two peers, and the second asks all.
 That also replaces the rule against a storm in large groups.
 
+Once a witness was also charged for each entry that it forwards, random witnesses no longer sufficed: each repetition has all unlocked entries, and uses up the rates of the few that the relay serves.
+These are the p99 of the second to fourth second, with a usual one of 27:
+
+| Option | The 20 busiest victims | Every second sender | The 20 busiest, and only 10 witnesses |
+| --- | --- | --- | --- |
+| One random witness for each submission | 370 | 57 | 2,438 |
+| One unlocked batch at a time, to one to four random witnesses (1.5 s) | 91 to 435 | 68 to 85 | 718 to 1,024 |
+| The same, and keep a witness until its entry has no lock after four cycles | 89 | 77 | 262 |
+| **Keep it until three blocks have omitted its entry. Then try six others, and those in turn.** | 68 | 58 | 444 |
+
+The earlier attempt to keep witnesses lapsed once nothing was late. Now an overdue entry resumes it for five block lifetimes. In the last column, the busiest sender needs more than one witness's rate.
+
 **No rule for complaints can remove such a relay.** In one run a faulty relay ignores the direct submissions of 20 honest members. In another, 20 liars send an honest relay nothing, and act like those victims.
 The other 21 see the same in both. An acknowledgment in the victims' votes does not help, since the relay has a quorum without them. So the victims need a path around the relay, which costs at least a hop and a detection.
 
@@ -72,7 +84,7 @@ A faulty relay can leave five hidden certificates for each sender, and show them
 
 - **Fixed.** A voter rejects a sender for one timeout after the replacement of a lock. The relay retried in each cycle meanwhile, used up the sender's burst of six within 20, and went on without the links that voters lacked. Retries now wait from the third on.
 - **Fixed.** The liars' own blocks had each node vote 500 times a second, and the honest nodes answer with up to 190 MB/s of locks. Such blocks are now admitted at the rate that honest members keep to.
-- **Open.** Each stamp of a batch travels with its payload, from the voters to the relay and back, at 122 KiB/s for each sender. The busiest sends three times that. Links that name a known payload would remove this.
+- **Fixed.** Each stamp of a batch travelled with its payload, from the voters to the relay and back, at 122 KiB/s for each sender. [A handover](handover.md) now needs one such exchange for all stamps.
 - **Not kept.** A burst of 12 sets of links. It doubles what a faulty sender can attach.
 
 ## Real nodes
@@ -95,8 +107,8 @@ Earlier figures are from single runs of 6 to 8 s on a shared virtual machine wit
 | The same, after them | 4% and 11% refused. The first two seconds have a p99 of 3 to 5 s, which the simulation does not show. The cause is not known. |
 | `flood-relays`, before and after | 11 to 13 changes of relay, also of honest ones, and a p99 of 320 to 1,700. Not analyzed. |
 
-**Tests,** in `internal/testkit/sim`. `TestRelayThatServesSendersOnlyThroughSomeWitnessesStarvesNone` requires 150, and is expected to fail 1.5 times the usual p99.
-`TestHiddenStampsDelayASenderOnlyBriefly` requires 500 of a small bulletin, and is expected to fail that for a large one.
+**Tests,** in `internal/testkit/sim`. `TestRelayThatServesSendersOnlyThroughSomeWitnessesStarvesNone` requires 150 at first and 90 later, and is expected to fail 1.5 times the usual p99.
+`TestHiddenStampsDelayASenderOnlyBriefly` requires 500 and three blocks.
 
 ## A censor after a run of changes
 
