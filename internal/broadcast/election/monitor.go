@@ -21,6 +21,9 @@ const (
 	warmUpCycleCount = 4
 	// A relay may use a tolerance in full for one in cyclesPerStall cycles.
 	cyclesPerStall = 4
+	// minTolerance is about the cost of a change in a small group. Below it, the faulty members
+	// would end honest terms with a quarter of the others, whenever a needed voter waits for its disk.
+	minTolerance = 30 * time.Millisecond
 )
 
 // wait sums the time by which successive waits exceed their allowance. Shorter waits repay it.
@@ -114,7 +117,7 @@ func (m *monitor) getTransferTime() time.Duration {
 
 // getAllowance returns the time that a cycle may take.
 func (m *monitor) getAllowance() time.Duration {
-	stallShare := max(m.member.Timing.SizeDelay, m.stalls.getTolerance()/cyclesPerStall)
+	stallShare := max(m.member.Timing.SizeDelay, max(m.stalls.getTolerance(), minTolerance)/cyclesPerStall)
 	return max(m.getBaseAllowance(), m.getFloor()+m.getTransferTime()+stallShare)
 }
 
@@ -202,7 +205,7 @@ func (m *monitor) getStepAllowance() time.Duration {
 
 // getCycleDeadline also bounds a single cycle by the usual one, so a relay that stops fails sooner than one that is slow at times.
 func (m *monitor) getCycleDeadline() time.Duration {
-	usualTime, stallLimit, tolerance := m.getUsualCycle()+m.getWarmUpTime(), m.getStallLimit(), m.getTolerance()
+	usualTime, stallLimit, tolerance := m.getUsualCycle()+m.getWarmUpTime(), m.getStallLimit(), max(m.getTolerance(), minTolerance)
 	stallLimit = max(stallLimit, min(tolerance, stallLimit+max(0, m.heartbeat.startedAt-m.cycle.startedAt)))
 	return m.cycle.computeDeadline(m.getCycleAllowance(), usualTime+stallLimit, max(m.getMaxExcess(), 2*tolerance))
 }
@@ -210,12 +213,18 @@ func (m *monitor) getCycleDeadline() time.Duration {
 // getHeartbeatDeadline returns when this member, as the relay, must show the others that it runs, to keep their tolerance.
 func (m *monitor) getHeartbeatDeadline() time.Duration {
 	// The other members may have less busy hosts, and so the least limit.
-	stallLimit := max(m.member.Timing.MinTimeout/4, m.member.Timing.SizeDelay)
+	stallLimit, usualTime := max(m.member.Timing.MinTimeout/4, m.member.Timing.SizeDelay), m.member.CycleTime
+	sentAt, tolerance := max(m.cycle.startedAt, m.heartbeat.startedAt), max(m.getTolerance(), minTolerance)
 	switch {
 	case m.member.IsRecovering():
 		return m.heartbeat.startedAt + m.getSilenceLimit()/4
-	case m.cycle.isRunning() && m.getTolerance() > stallLimit:
-		return max(m.cycle.startedAt, m.heartbeat.startedAt) + (min(m.member.CycleTime, stallLimit)+stallLimit)/2
+	case !m.cycle.isRunning() || m.member.GetLinks().GetMinByteTime() > 0:
+		return local.Never
+	case tolerance == minTolerance && sentAt == m.cycle.startedAt:
+		return sentAt + usualTime + stallLimit/2
+	case tolerance > minTolerance && sentAt-m.cycle.startedAt < usualTime+m.getWarmUpTime()+tolerance:
+		// A member can wait for most of one cycle and the transfer of the next block.
+		return sentAt + (min(usualTime, stallLimit)+stallLimit)/2
 	}
 	return local.Never
 }

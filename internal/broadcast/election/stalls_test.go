@@ -4,7 +4,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/hillcrest-clearing/quorate/internal/broadcast/local"
 	"github.com/hillcrest-clearing/quorate/internal/broadcast/roletest"
 	"github.com/hillcrest-clearing/quorate/internal/wire"
 )
@@ -84,14 +83,25 @@ func TestFaultyRelaysGainABoundedTolerance(t *testing.T) {
 	roletest.RequireBetween(t, "term of a relay that stalls in every cycle", e.Member.Now.Counter-startedAt, 0, 2*e.Limits.BlockLifetime)
 }
 
-func TestRelaySendsHeartbeatsOnlyWhereMembersTolerateStalls(t *testing.T) {
-	for memberCount, isExpected := range map[int]bool{61: false, 301: true} {
-		e := startElectionOfSize(t, memberCount)
+func TestHeartbeatsExcuseAShortStallOfAnyRelay(t *testing.T) {
+	roletest.RequireBetween(t, "stall", startElection(t).measureStall(), minTolerance, minTolerance+2*heartbeatInterval)
+}
+
+func TestRelaySendsOnlyTheHeartbeatsThatCanKeepItsTerm(t *testing.T) {
+	for name, test := range map[string]struct {
+		memberCount, min, max int
+		spreadTime            time.Duration
+	}{"small group": {61, 1, 1, 0}, "large group": {301, 8, 12, 0}, "slow links": {301, 0, 0, time.Second}} {
+		e := startElectionOfSize(t, test.memberCount)
 		e.elect(roletest.Self)
+		e.Member.SpreadTime = test.spreadTime
 		e.HandleBlock(roletest.Self)
-		e.AdvanceTime(min(e.GetDeadline()-e.Member.Now.Counter, e.monitor.getStallLimit()/2))
-		e.Update()
-		statuses := roletest.TakeSent[*wire.Term](e.Fixture)
-		roletest.RequireEqual(t, "heartbeat", len(statuses) == 1 && statuses[0].To == local.AllPeers, isExpected)
+		count := 0
+		for range 3000 {
+			e.AdvanceTime(time.Millisecond)
+			e.Update()
+			count += len(roletest.TakeSent[*wire.Term](e.Fixture))
+		}
+		roletest.RequireBetween(t, name, count, test.min, test.max)
 	}
 }
