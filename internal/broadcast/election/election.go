@@ -7,6 +7,7 @@ import (
 
 	"github.com/hillcrest-clearing/quorate/evidence"
 	"github.com/hillcrest-clearing/quorate/internal/broadcast/local"
+	"github.com/hillcrest-clearing/quorate/internal/ratelimit"
 	"github.com/hillcrest-clearing/quorate/internal/wire"
 )
 
@@ -66,7 +67,8 @@ func New(member *local.Member, ports Ports) *Election {
 		prober:   prober{member: member, lastPeer: member.Self, starts: make([]probeStart, member.Roster.GetMemberCount())},
 		relays:   Relays{Current: local.NoMember, Successor: local.NoMember, Previous: local.NoMember},
 		agreedAt: local.Never, blockAt: local.Never,
-		omissions: omissions{fallbackAt: local.Never}, backoff: backoff{member: member},
+		omissions: omissions{fallbackAt: local.Never, senderChanges: make([]ratelimit.Bucket, member.Roster.GetMemberCount())},
+		backoff:   backoff{member: member},
 	}
 	election.updateTimeout()
 	return election

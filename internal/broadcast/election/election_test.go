@@ -169,7 +169,7 @@ func TestRelayIsReplaced(t *testing.T) {
 			e.HandleBlock(roletest.Relay)
 			e.HandleCertificate(roletest.Other, false)
 		},
-		"if it omits another sender": (*testedElection).ReportOmittedSender,
+		"if it omits another sender": func(e *testedElection) { e.ReportOmittedSender(roletest.Sender) },
 	} {
 		t.Run(name, func(t *testing.T) {
 			e := startElection(t)

@@ -1,6 +1,7 @@
 package election
 
 import (
+	"slices"
 	"time"
 
 	"github.com/hillcrest-clearing/quorate/evidence"
@@ -12,6 +13,9 @@ import (
 // A witness cannot know the state of every voter. In case a faulty sender has found a way to make its own entries
 // fail, the complaints of witnesses end one term in each changeInterval, after changeBurst.
 const changeInterval, changeBurst = 10 * time.Second, 4
+
+// Over f/2 omitted senders together end further terms: for each sender, one in each senderChangeInterval, after senderChangeBurst.
+const senderChangeInterval, senderChangeBurst = time.Minute, 2
 
 // omissions is what a member knows of a relay that serves only some senders.
 type omissions struct {
@@ -26,6 +30,10 @@ type omissions struct {
 	// hasOmittedSender is true while this member's complaint as a witness waits for changes.
 	hasOmittedSender bool
 	changes          ratelimit.Bucket
+	// omittedSenders are those that this member has reported in this term, within their budgets.
+	omittedSenders []int
+	// senderChanges is indexed by sender. The faulty members can empty changes, but not the budget of an honest sender.
+	senderChanges []ratelimit.Bucket
 }
 
 func (e *Election) handleLateStep() {
@@ -93,15 +101,20 @@ func (e *Election) GetWitnessTimeouts(entries []evidence.Entry) (allowance, cycl
 	return allowance, cycle, max(e.monitor.getLimit(), e.member.StallTolerance)
 }
 
-// ReportOmittedSender follows entries of another sender that this member has forwarded, and that are overdue.
-func (e *Election) ReportOmittedSender() {
+// ReportOmittedSender follows entries of sender that this member has forwarded, and that are overdue.
+func (e *Election) ReportOmittedSender(sender int) {
+	available := e.senderChanges[sender].GetAvailable(e.member.Now.Counter, senderChangeBurst*senderChangeInterval)
+	if available >= senderChangeInterval && !slices.Contains(e.omittedSenders, sender) {
+		e.omittedSenders = append(e.omittedSenders, sender)
+	}
 	e.hasOmittedSender = true
 	e.complainForSenders()
 }
 
 // complainForSenders complains for a whole changeInterval. A relay that delays one sender meets other witnesses with each batch.
 func (e *Election) complainForSenders() {
-	if e.hasOmittedSender && e.changes.GetAvailable(e.member.Now.Counter, changeBurst*changeInterval) >= changeInterval {
+	hasBudget := e.changes.GetAvailable(e.member.Now.Counter, changeBurst*changeInterval) >= changeInterval
+	if e.hasOmittedSender && (hasBudget || len(e.omittedSenders) > e.member.Roster.GetFaultBound()/2) {
 		e.hasOmittedSender, e.terms.complainsUntil = false, e.member.Now.Counter+changeInterval
 		e.terms.sendComplaint()
 	}
@@ -113,10 +126,13 @@ func (e *Election) resetOmissions(wasFruitless bool) {
 	if e.term != 0 && !e.hasFailed && !e.isOmitted {
 		chargeWithinBurst(&e.changes, e.member.Now.Counter, changeInterval, changeBurst)
 	}
+	for _, sender := range e.omittedSenders {
+		e.senderChanges[sender].Charge(e.member.Now.Counter, senderChangeInterval)
+	}
 	if !wasFruitless {
 		e.fallbackAt = local.Never
 	}
-	e.omissions = omissions{fallbackAt: e.fallbackAt, changes: e.changes}
+	e.omissions = omissions{fallbackAt: e.fallbackAt, changes: e.changes, senderChanges: e.senderChanges}
 }
 
 // chargeWithinBurst takes one of bucket's burst tokens, each of which returns after interval, or what is left.

@@ -12,11 +12,27 @@ func TestComplaintsOfOtherWitnessesEmptyTheBudget(t *testing.T) {
 	for range changeBurst {
 		e.electAnother()
 	}
-	e.ReportOmittedSender()
+	e.ReportOmittedSender(roletest.Sender)
 	e.runFor(changeInterval - time.Second)
 	e.requireRequest(false)
 	e.runFor(2 * time.Second)
 	e.requireRequest(true)
+}
+
+func TestManyOmittedSendersEndOnlyAFewTermsBeyondTheBudget(t *testing.T) {
+	e := startElection(t)
+	for range changeBurst {
+		e.electAnother()
+	}
+	for count := range senderChangeBurst + 1 {
+		for sender := range e.Roster.GetFaultBound()/2 + 1 {
+			e.requireRequest(false)
+			e.ReportOmittedSender(sender)
+			e.update()
+		}
+		e.requireRequest(count < senderChangeBurst)
+		e.electAnother()
+	}
 }
 
 func TestFailedRelaysLeaveTheBudgetOfAWitness(t *testing.T) {
@@ -24,7 +40,7 @@ func TestFailedRelaysLeaveTheBudgetOfAWitness(t *testing.T) {
 	for range changeBurst + 1 {
 		e.failRelay()
 	}
-	e.ReportOmittedSender()
+	e.ReportOmittedSender(roletest.Sender)
 	e.update()
 	e.requireRequest(true)
 }

@@ -37,7 +37,7 @@ type Election interface {
 	GetWitnessedRelay() int
 	// GetWitnessTimeouts returns the time that the delivery of entries may take, the usual cycle, and the greatest sum of excesses.
 	GetWitnessTimeouts(entries []evidence.Entry) (allowance, cycle, maxExcess time.Duration)
-	ReportOmittedSender()
+	ReportOmittedSender(sender int)
 }
 
 // Ports are the other roles that a Witness uses.
@@ -208,7 +208,7 @@ func (w *Witness) advanceWait(relay int, running *wait) (hasEnded bool) {
 	if now < dueAt {
 		w.deadline = min(w.deadline, dueAt)
 	} else if len(w.selectOutstanding(relay, running.sender, running.entries)) > 0 {
-		w.ports.Election.ReportOmittedSender()
+		w.ports.Election.ReportOmittedSender(running.sender)
 	}
 	return now >= dueAt
 }

@@ -28,7 +28,7 @@ func (*testedWitness) GetWitnessTimeouts([]evidence.Entry) (_, _, _ time.Duratio
 }
 
 func (*testedWitness) GetWitnessedRelay() int                             { return roletest.Relay }
-func (w *testedWitness) ReportOmittedSender()                             { w.reportCount++ }
+func (w *testedWitness) ReportOmittedSender(int)                          { w.reportCount++ }
 func (*testedWitness) HandleLocked(*evidence.Link, *evidence.Certificate) {}
 func (w *testedWitness) HandleConfirmed(*evidence.Link)                   { w.HandleDelivery() }
 func (*testedWitness) HandleDelivered(*evidence.Link)                     {}

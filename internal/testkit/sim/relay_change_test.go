@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"github.com/hillcrest-clearing/quorate/internal/dissemination"
-	"github.com/hillcrest-clearing/quorate/internal/testkit/knownbug"
 	"github.com/hillcrest-clearing/quorate/internal/testkit/testroster"
 	"github.com/hillcrest-clearing/quorate/internal/wire"
 )
@@ -109,7 +108,9 @@ func TestCensorOfManySendersIsReplacedAfterChangesWithoutACause(t *testing.T) {
 	if changeCount := c.hosts[0].process.engine.GetCounters().TermChanges - initialCount; changeCount < burstChangeCount {
 		t.Fatalf("the burst has %d changes, expected at least %d", changeCount, burstChangeCount)
 	}
-	knownbug.ExpectFailure(t, "K200", c.checkCensorIsReplaced())
+	if err := c.checkCensorIsReplaced(); err != nil {
+		t.Fatal(err)
+	}
 }
 
 // checkCensorIsReplaced makes the relay ignore the entries of f senders.
