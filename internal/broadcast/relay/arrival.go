@@ -14,7 +14,7 @@ const (
 	arrivalSampleCount = 32
 	// On idle hosts with links of 1 Gbit/s, a block arrives after at least minFixedDelay, and fastByteTime for each byte.
 	minFixedDelay, fastByteTime = 3 * time.Millisecond, 48 * time.Nanosecond
-	// largeGroupByteTime replaces fastByteTime in a large group, whose median voter waits for about 25 copies.
+	// largeGroupByteTime is the time that each further byte adds in a large group, whose median voter waits for about 25 copies.
 	largeGroupByteTime = 200 * time.Nanosecond
 	// overheadSize stands for the certificate and the envelopes or shards of a block.
 	overheadSize = 24 << 10
@@ -55,29 +55,35 @@ type blockArrivals struct {
 	latests []evidence.Time
 }
 
-// computeDelay omits the f latest arrivals. With all honest votes, the result covers f+1 of them, whatever the others state.
+// computeDelay omits the f latest arrivals. With all honest votes, the result covers f+1 of them, whatever the others state. A large
+// group takes the median instead, since late faulty votes would select the slowest honest member, which can be seconds behind.
 func (b *blockArrivals) computeDelay(roster *evidence.Roster) (delay time.Duration, isKnown bool) {
 	latests := slices.DeleteFunc(slices.Clone(b.latests), func(latest evidence.Time) bool { return latest == 0 })
 	if len(latests) < roster.GetQuorumSize() {
 		return 0, false
 	}
 	slices.Sort(latests)
-	return time.Duration(max(0, latests[len(latests)-1-roster.GetFaultBound()]-b.sentAt.Add(b.width))), true
+	index := len(latests) - 1 - roster.GetFaultBound()
+	if roster.IsLargeGroup() {
+		index = min(index, len(latests)/2)
+	}
+	return time.Duration(max(0, latests[index]-b.sentAt.Add(b.width))), true
 }
 
 // computeNominalDelay returns the delay of a block of size on idle hosts. Busy ones multiply all of it.
 func (p *arrivalPredictor) computeNominalDelay(size int64) time.Duration {
 	member := p.member
 	byteTime := max(fastByteTime, slowCopyCount*member.GetByteTime())
-	if member.Roster.IsLargeGroup() {
-		byteTime = max(byteTime, largeGroupByteTime)
-	}
 	fixedDelay := max(minFixedDelay, member.Timing.MinCycleTime) + member.Distance
 	return fixedDelay + time.Duration(overheadSize+size)*byteTime
 }
 
 // scaleSample returns the delay that sample implies for a block of size.
 func (p *arrivalPredictor) scaleSample(sample arrivalSample, size int64) time.Duration {
+	if sample.delay > 0 && size > sample.size && p.member.Roster.IsLargeGroup() {
+		// Most of a small block's delay is that of the hosts. A multiple of it would make the voters wait, and the next block larger.
+		return sample.delay + time.Duration(size-sample.size)*max(largeGroupByteTime, slowCopyCount*p.member.GetByteTime())
+	}
 	return time.Duration(float64(sample.delay) * float64(p.computeNominalDelay(size)) / float64(p.computeNominalDelay(sample.size)))
 }
 
@@ -87,7 +93,11 @@ func (p *arrivalPredictor) predictDelay(size int64) time.Duration {
 	member, window := p.member, p.member.Roster.Limits.StampWindow
 	margin := max(window/4, member.Load.ProcessorDelay)
 	if len(p.samples) < 2 {
-		return p.computeNominalDelay(size) + member.Now.RoundTrip - member.Distance + margin
+		delay := p.computeNominalDelay(size)
+		if member.Roster.IsLargeGroup() {
+			delay = p.scaleSample(arrivalSample{delay: p.computeNominalDelay(0)}, size)
+		}
+		return delay + member.Now.RoundTrip - member.Distance + margin
 	}
 	delays := make([]time.Duration, len(p.samples))
 	for index, sample := range p.samples {
@@ -97,7 +107,12 @@ func (p *arrivalPredictor) predictDelay(size int64) time.Duration {
 	// The samples and ProcessorDelay outlast an overload, and the voters' waits would prolong it.
 	maxDelay := 3*slices.Max(delays[len(delays)-2:]) + window
 	slices.Sort(delays)
-	return min(max(min(delays[len(delays)-2], 2*delays[(len(delays)-1)/2]+window), lastDelay)+margin, maxDelay)
+	delay := max(min(delays[len(delays)-2], 2*delays[(len(delays)-1)/2]+window), lastDelay)
+	if member.Roster.IsLargeGroup() {
+		// ProcessorDelay remembers one stall of this host for seconds there.
+		margin = min(margin, max(window/4, delay/2))
+	}
+	return min(delay+margin, maxDelay)
 }
 
 // getEarliestRound returns the round of a block that leaves now without fresh links.

@@ -176,3 +176,23 @@ func TestEntryThatCanGetNoValidStampIsDiscarded(t *testing.T) {
 	roletest.RequireSent[*wire.LinkRequest](r.Fixture, 0)
 	roletest.RequireEqual(t, "item count", r.queue.itemCount, 0)
 }
+
+// The faulty voters state late times, one honest voter lags, and the relay's host has just stalled.
+func TestLargeGroupPredictsTheArrivalAtItsMedianVoter(t *testing.T) {
+	const memberCount, delay, size = 151, 80 * time.Millisecond, 512 << 10
+	fixture := roletest.New(t, memberCount)
+	fixture.Member.Load.ProcessorDelay = time.Second
+	predictor := arrivalPredictor{member: fixture.Member}
+	arrivals := &blockArrivals{size: 16 << 10, sentAt: fixture.GetTime()}
+	for voter := range memberCount {
+		arrivals.latests = append(arrivals.latests, arrivals.sentAt.Add(delay))
+		if voter <= fixture.GetFaultBound() {
+			arrivals.latests[voter] = arrivals.sentAt.Add(time.Second)
+		}
+	}
+	for range 2 {
+		predictor.tryRecordSample(arrivals)
+	}
+	expected := delay + size*largeGroupByteTime
+	roletest.RequireBetween(t, "predicted delay", predictor.predictDelay(size), expected, expected*3/2)
+}

@@ -18,3 +18,10 @@ func TestBusyProcessorsShrinkNoBlock(t *testing.T) {
 		roletest.RequireEqual(t, "byteLimit", p.byteLimit, expected)
 	}
 }
+
+func TestNewRelayOfALargeGroupStartsWithSmallBlocks(t *testing.T) {
+	r := newSuccessor(t, 101)
+	r.Member.Load.BlockBytes = maxBlockBytes
+	r.StartTerm(true)
+	roletest.RequireEqual(t, "limit", r.pacer.byteLimit, initialBlockBytes)
+}
