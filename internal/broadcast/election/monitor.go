@@ -22,7 +22,7 @@ const (
 	// A relay may use a tolerance in full for one in cyclesPerStall cycles.
 	cyclesPerStall = 4
 	// minTolerance is about the cost of a change in a small group. Below it, the faulty members
-	// would end honest terms with a quarter of the others, whenever a needed voter waits for its disk.
+	// would end honest terms with a quarter of the others, whenever a needed voter waits for its disk. A new relay has its warm-up instead.
 	minTolerance = 30 * time.Millisecond
 )
 
@@ -205,7 +205,10 @@ func (m *monitor) getStepAllowance() time.Duration {
 
 // getCycleDeadline also bounds a single cycle by the usual one, so a relay that stops fails sooner than one that is slow at times.
 func (m *monitor) getCycleDeadline() time.Duration {
-	usualTime, stallLimit, tolerance := m.getUsualCycle()+m.getWarmUpTime(), m.getStallLimit(), max(m.getTolerance(), minTolerance)
+	usualTime, stallLimit, tolerance := m.getUsualCycle()+m.getWarmUpTime(), m.getStallLimit(), m.getTolerance()
+	if m.warmUpCount == 0 {
+		tolerance = max(tolerance, minTolerance)
+	}
 	stallLimit = max(stallLimit, min(tolerance, stallLimit+max(0, m.heartbeat.startedAt-m.cycle.startedAt)))
 	return m.cycle.computeDeadline(m.getCycleAllowance(), usualTime+stallLimit, max(m.getMaxExcess(), 2*tolerance))
 }
