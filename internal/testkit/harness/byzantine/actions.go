@@ -27,6 +27,7 @@ var actionKinds = map[string][]wire.Kind{
 	"split-tickets":          {wire.KindTerm},
 	"slow-relay":             {wire.KindBlock},
 	"withhold-confirmations": {wire.KindBlock, wire.KindCertificate},
+	"imitate-pauses":         {wire.KindBlock},
 	"stalling-relay":         {wire.KindBlock},
 	"drop-forwards":          {dissemination.KindEnvelope},
 	"delay-forwards":         {dissemination.KindEnvelope},

@@ -47,6 +47,7 @@ var behaviors = map[string][]tactic{
 	"withhold-tickets": {obstructFailover, frameRelays, withholdTickets, withholdBlocks},
 	"split-tickets":    {obstructFailover, frameRelays, splitTickets, withholdBlocks},
 	"late-stall":       {obstructFailover, frameRelays, stallLate},
+	"imitate-pauses":   {obstructFailover, frameRelays, imitatePauses},
 	"marginal-relay":   {obstructFailover, frameRelays, delayWithinLimits},
 
 	"reject-victims":  {withholdBlocks, frameRelays, rejectVictims},

@@ -27,6 +27,7 @@ type delayRange struct {
 var (
 	constantDelays = delayRange{id: 0, initial: time.Millisecond, maximum: 10 * time.Second}
 	stallDelays    = delayRange{id: 1, initial: 15 * time.Millisecond, maximum: stallPeriod / 2}
+	pauseDelays    = delayRange{id: 3, initial: stallPeriod / 2, maximum: stallPeriod / 2}
 	marginalDelays = delayRange{id: 2, initial: unitCycle * 15 / 100, maximum: 100 * unitCycle}
 )
 

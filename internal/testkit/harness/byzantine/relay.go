@@ -70,6 +70,12 @@ func delayPeriodically(m *member) {
 	delayRelaying(m, stallDelays, func(now, delay time.Duration) time.Duration { return now.Truncate(stallPeriod) + delay })
 }
 
+// imitatePauses stalls for half of each period, while the node sends heartbeats, as if a needed voter
+// paused. Three such terms in a row teach the members a tolerance, with which a fourth relay keeps its term.
+func imitatePauses(m *member) {
+	delayRelaying(m, pauseDelays, func(now, _ time.Duration) time.Duration { return now.Truncate(stallPeriod) + pauseDelays.initial })
+}
+
 // delayRelaying holds each block and certificate until computeDueTime, with the longest delay that the group tolerates.
 func delayRelaying(m *member, delays delayRange, computeDueTime func(now, delay time.Duration) time.Duration) {
 	search, queue, start := newDelaySearch(m, delays), newDelayQueue(m, m.transmit), time.Now()
