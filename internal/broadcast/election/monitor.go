@@ -24,6 +24,8 @@ const (
 	// minTolerance is about the cost of a change in a small group. Below it, the faulty members
 	// would end honest terms with a quarter of the others, whenever a needed voter waits for its disk. A new relay has its warm-up instead.
 	minTolerance = 30 * time.Millisecond
+	// minStallShare replaces it for the mean cycle. That waits for the slowest honest host, while the least busy ones complain first.
+	minStallShare = 12 * time.Millisecond
 )
 
 // wait sums the time by which successive waits exceed their allowance. Shorter waits repay it.
@@ -117,7 +119,7 @@ func (m *monitor) getTransferTime() time.Duration {
 
 // getAllowance returns the time that a cycle may take.
 func (m *monitor) getAllowance() time.Duration {
-	stallShare := max(m.member.Timing.SizeDelay, max(m.stalls.getTolerance(), minTolerance)/cyclesPerStall)
+	stallShare := max(m.member.Timing.SizeDelay, m.stalls.getTolerance()/cyclesPerStall, minStallShare)
 	return max(m.getBaseAllowance(), m.getFloor()+m.getTransferTime()+stallShare)
 }
 
