@@ -13,7 +13,7 @@ Five loops were found. Each grows with the group, and none shows at 61 members.
 | [A supplier took a catch-up for a repeated request](#the-suppliers-budget). | Idle machines, whose members stayed behind for a minute after the load | Any change of the request counts as progress. |
 
 **What remains.** With 333 liars the group [still stops](thousand-on-separate-machines.md#fourth-cluster). The backlog of a change makes the next relay's first blocks large, its tree has not learned the faulty
-forwarders, and it is replaced before it has. Not tried: small first blocks in a term, and trees that start from what the member has seen as a voter.
+forwarders, and it is replaced before it has. [Later work](large-groups-without-slack.md) found and removed further causes in the simulator.
 
 ## Why a new relay got no quorum
 

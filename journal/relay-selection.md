@@ -95,7 +95,7 @@ publishes, 12% steal). The passing runs had a p99 of 3.7 s (10% steal) and 2.2 s
 
 ## Rules and limits in detail
 
-As built at `5fcdb7032`.
+As built at `5fcdb7032`. The [tolerance of stalls](bug-F474-changes-of-relay-that-cannot-help.md) and [rules for large groups](large-groups-without-slack.md) came later.
 
 ### Relays
 
