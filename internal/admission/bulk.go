@@ -124,7 +124,7 @@ func (c *Controller) computeBulkCost(now time.Duration, peer int, kind wire.Kind
 	// The engine's work depends on its state, so no estimate from the message bounds it.
 	cost = max(cost, work.EngineTime)
 	supply, isSupply := work.Message.(*wire.Supply)
-	if size > maxBacklogBytes && !c.isRelay(peer) && isSupply && supply.Purpose == wire.PurposePush {
+	if isSupply && (supply.Purpose == wire.PurposePush || now >= c.peers[peer].replyAwaitedUntil) {
 		cost = max(cost, time.Duration(size)*lockedByteCost)
 	}
 	if isSupply {

@@ -17,7 +17,7 @@ const (
 	receivedByteCost = 2 * time.Nanosecond
 	// repliedByteCost is high, because a short request can cause a long reply.
 	repliedByteCost = 20 * time.Nanosecond
-	// lockedByteCost is high, because the links of a block or a push can become locks, which take disk and memory.
+	// lockedByteCost is high, because the links of a block or an unrequested supply can become locks, which take disk and memory.
 	lockedByteCost = 50 * time.Nanosecond
 	// sideBlockByteCost is higher, because every member also fetches or pushes, finishes and delivers what a member relays for itself.
 	sideBlockByteCost = 200 * time.Nanosecond
