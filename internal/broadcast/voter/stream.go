@@ -113,12 +113,20 @@ func (s *stream) summarize() wire.Summary {
 	return summary
 }
 
-// raiseRound gives certificate, of round, to the last of the first lockCount locks.
+// raiseRound gives certificate, of round, to the last of the first lockCount locks. It drops the certificates that this
+// one outranks, except for the first few, with which a short prefix of the chain can be sent.
 func (s *stream) raiseRound(lockCount int, certificate *evidence.Certificate, round evidence.Time) {
-	s.locks[lockCount-1].Certificate = certificate
+	const keptCount = 4
+	certificateCount := 0
 	for index := range lockCount {
+		if s.locks[index].Certificate != nil {
+			if certificateCount++; certificateCount > keptCount && s.lockStates[index].round <= round && round != finalRound {
+				s.locks[index].Certificate = nil
+			}
+		}
 		s.lockStates[index].round = max(s.lockStates[index].round, round)
 	}
+	s.locks[lockCount-1].Certificate = certificate
 }
 
 // recordRivalRound follows an outranked certificate, of round, that conflicts with the locks from index. A delivery of

@@ -11,25 +11,40 @@ import (
 	"github.com/hillcrest-clearing/quorate/internal/wire"
 )
 
-// Each faulty sender has a window of links locked and none confirmed, with the largest certificates.
+func TestLocksOfAscendingRoundsFitTheMemoryLimitOfALargeGroup(t *testing.T) {
+	if err := lockChainsOfALargeGroup(t, false); err != nil {
+		t.Error(err)
+	}
+}
+
+// No certificate outranks that of an ancestor, so the node needs them all.
 func TestUnconfirmedLinksOfALargeGroupFitTheMemoryLimit(t *testing.T) {
+	knownbug.ExpectFailure(t, "K25", lockChainsOfALargeGroup(t, true))
+}
+
+// lockChainsOfALargeGroup has a window of links of each faulty sender locked and none confirmed, with the largest certificates.
+func lockChainsOfALargeGroup(t *testing.T, hasDescendingRounds bool) error {
+	t.Helper()
 	const memberCount, maxSize = 301, 256 << 20
 	node := &storedNode{certificateNode: newCertificateNode(t, memberCount)}
 	initialSize, nonce := testheap.MeasureSize(), node.startFromDirectory(t.TempDir())
 	for _, peer := range node.ranking {
 		node.answer(peer, nonce, wire.Summary{})
 	}
-	var violation error
 	for index, sender := range node.ranking[:node.GetFaultBound()] {
 		chain, _ := node.signLongestChain(sender)
+		for index := len(chain) - 1; index >= 0 && hasDescendingRounds; index-- {
+			chain[index].Certificate = node.buildFullCertificate(sender, node.startRound(), chain[index].Ready.Digest)
+		}
 		node.engine.Step(node.readNow(), otherMember, &wire.Supply{Locks: chain[:windowLinkCount-1]})
 		node.commitMessage(otherMember, &wire.Supply{})
 		if size := testheap.MeasureSize() - initialSize; size > maxSize {
-			violation = fmt.Errorf("the node retains %d MiB for %d faulty senders, expected at most %d MiB", size>>20, index+1, maxSize>>20)
-			break
+			return fmt.Errorf("the node retains %d MiB for %d faulty senders, expected at most %d MiB", size>>20, index+1, maxSize>>20)
 		}
 	}
-	knownbug.ExpectFailure(t, "K25", violation)
+	t.Logf("the node retains %d MiB", (testheap.MeasureSize()-initialSize)>>20)
+	runtime.KeepAlive(node)
+	return nil
 }
 
 // lockLargestChain has the node lock linkCount links of sender: a window of batches, and then opening entries. Each has a full certificate.
