@@ -5,13 +5,14 @@ import (
 
 	"github.com/hillcrest-clearing/quorate/evidence"
 	"github.com/hillcrest-clearing/quorate/internal/broadcast/chain"
+	"github.com/hillcrest-clearing/quorate/internal/wait"
 	"github.com/hillcrest-clearing/quorate/internal/wire"
 )
 
 // abandonLocks has every honest member lock a full window of links, each with a distinct certificate of the
 // greatest size, and asks for no confirmation. The group finishes them, so it does that again and again.
 func abandonLocks(m *member) {
-	const interval, bulletinOverhead = 4 * time.Second, 256
+	const interval, bulletinOverhead, repayTimePerByte = 4 * time.Second, 256, time.Microsecond
 	body := make([]byte, m.roster.Limits.WindowBytes/chain.MaxBatchCount-bulletinOverhead)
 	// A window for every honest member takes far longer than a stamp, and adjustLead would need five attempts to find that out.
 	m.roundLead.Store(int64(voteTimeout))
@@ -38,9 +39,12 @@ func abandonLocks(m *member) {
 			votes := replaceVote(echo.Votes, m.signVote(echo.BlockDigest, evidence.Time(index)))
 			locks = append(locks, evidence.Delivery{Link: link, Certificate: m.roster.NewCertificate(echo.BlockHeader, votes)})
 		}
-		if locks != nil {
+		// The members drop the push until this member has repaid its block, which takes longer the more members are in debt.
+		repayTime := time.Duration(m.roster.Limits.WindowBytes) * repayTimePerByte
+		for delay := repayTime; locks != nil && m.getHead(m.self) == head && wait.ForDuration(m.ctx, delay); delay += repayTime {
 			m.pushChain(locks, m.honest...)
 			m.actionCount.Add(1)
+			wait.ForDuration(m.ctx, time.Second)
 		}
 	})
 }
