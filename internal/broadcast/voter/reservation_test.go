@@ -67,3 +67,17 @@ func TestHandoverReservesAChainForTheRelay(t *testing.T) {
 		},
 	})
 }
+
+// The relay need not retry, and without a finisher the other holders of the lock stop being current.
+func TestHandoverEndsWithinTheMaximalLagWhateverTheTimeout(t *testing.T) {
+	node, root := startNode(t)
+	hidden, maxLag := node.buildHiddenLocks(root, 1)[0], node.ComputeMaxLag()
+	node.Member.RelayTimeout = maxLag
+	node.ledger.StartTerm(roletest.Relay)
+	node.ledger.ReserveStreams(wire.NewBlock(node.Roster, roletest.Relay, node.GetTime(), buildConfirmationItems(hidden.Link, 1)))
+	node.absorb(hidden)
+	node.AdvanceTime(maxLag / 4)
+	node.ledger.Tick()
+	node.flush()
+	node.requireLocks(hidden.Link)
+}
