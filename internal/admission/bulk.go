@@ -118,7 +118,10 @@ func (c *Controller) computeBulkCost(now time.Duration, peer int, kind wire.Kind
 			byteCost = sideBlockByteCost
 		}
 		// Honest members that relay for themselves together send at most half as many blocks as the relay.
-		c.sideBlockTime = 2 * max(work.CycleTime, local.ComputeTiming(c.roster).MinCycleTime)
+		// A price that followed longer cycles would delay the finishers by seconds.
+		const maxCycleFactor = 4
+		minCycleTime := local.ComputeTiming(c.roster).MinCycleTime
+		c.sideBlockTime = 2 * min(max(work.CycleTime, minCycleTime), maxCycleFactor*minCycleTime)
 		cost = max(cost+voteCost, c.sideBlockTime/c.getBulkShare(peer).divisor, time.Duration(size)*byteCost)
 	}
 	// The engine's work depends on its state, so no estimate from the message bounds it.
