@@ -131,7 +131,7 @@ func (l *limitedListener) Accept() (net.Conn, error) {
 		accepted := &connection{TCPConn: socket, raw: rawio.WrapConnection(socket), acceptedAt: readUptime()}
 		accepted.slot, accepted.anonymousSlot = l.connections.newLease(accepted), l.anonymousConnections.newLease(accepted)
 		if ctx := context.Background(); accepted.anonymousSlot.acquireUnits(ctx, 1) == nil && accepted.slot.acquireUnits(ctx, 1) == nil {
-			limitUnsentBytes(socket, progressSize)
+			rawio.LimitUnsentBytes(socket, progressSize)
 			return newStream(accepted, l.tlsConfig, l.logger), nil
 		}
 		accepted.Close()

@@ -27,6 +27,9 @@ func (n *Network) establishConnection(ctx context.Context, tcpConnection net.Con
 	stopTimeout := context.AfterFunc(handshakeContext, func() { tcpConnection.Close() })
 	defer stopTimeout()
 
+	if socket, isTCP := tcpConnection.(*net.TCPConn); isTCP {
+		rawio.LimitUnsentBytes(socket, max(n.limits.peerAllowance, minUnsentBytes))
+	}
 	session, err := n.authenticator.runHandshake(&socket{Conn: rawio.WrapConnection(tcpConnection), isBuffered: true}, dialedMember)
 	if session.hasProvedKey {
 		source := authenticatedHost

@@ -15,6 +15,9 @@ const MaxMessageSize = 8 << 20
 const (
 	maxQueueBytes      = MaxMessageSize
 	maxTotalQueueBytes = 32 << 20
+	// The kernel holds limits.peerAllowance unsent bytes of a connection, and at least minUnsentBytes. Its default of 4 MiB for each
+	// of f peers that read nothing exhausts the host's memory for TCP, and then all connections lose packets.
+	minUnsentBytes = 2 * maxBufferedSize
 	// queueEntryOverhead is charged for each queued message, so that the bounds cover small ones.
 	queueEntryOverhead = 64
 	// maxRetainedQueueLength bounds the capacity that an empty queue keeps for reuse.

@@ -26,3 +26,21 @@ func TestSendWritesToAnIdleConnectionBeforeItReturns(t *testing.T) {
 		}
 	}
 }
+
+func TestPeerThatReadsNothingHoldsLittleKernelMemory(t *testing.T) {
+	t.Parallel()
+	const maxKernelBytes = 8 * minUnsentBytes // This includes the peer's receive buffer.
+	group := testroster.NewGroup(2)
+	sender := startNode(t, group, 0, withoutLiveness, withLimits(func(limits *limits) { limits.peerAllowance = 64 << 10 }))
+	dialAsMember(t, group, 1, sender)
+	sender.waitForLink(t, 1, true)
+	message, writtenBytes := make([]byte, 64<<10), 0
+	for ; sender.GetQueuedBytes(1) < 16*len(message) && writtenBytes <= maxKernelBytes; time.Sleep(time.Millisecond) {
+		if sender.Send(1, message) && sender.GetQueuedBytes(1) == 0 {
+			writtenBytes += len(message)
+		}
+	}
+	if writtenBytes > maxKernelBytes {
+		t.Errorf("the kernel has taken %d bytes, expected at most %d", writtenBytes, maxKernelBytes)
+	}
+}
