@@ -41,8 +41,10 @@ func (m *ConfirmationMonitor) StartTerm(listLocks func(sender int) []evidence.De
 	}
 }
 
+// getAllowance includes a stall of one honest voter. If the faulty ones reject only confirmations, the certificates continue without it.
 func (m *ConfirmationMonitor) getAllowance() time.Duration {
-	return cyclesPerStep*m.election.monitor.getUsualCycle() + 2*m.election.member.Distance
+	member := m.election.member
+	return cyclesPerStep*m.election.monitor.getUsualCycle() + 2*member.Distance + max(member.Timing.MinTimeout/4, member.StallTolerance)
 }
 
 // HandleLocked follows a certificate of relay that has locked sender's link at height.

@@ -10,7 +10,7 @@ import (
 )
 
 func TestRelayThatConfirmsTooFewSendersFails(t *testing.T) {
-	const certificateCount, cycle, faultBound, never = 20, 3 * time.Millisecond, (memberCount - 1) / 3, 0
+	const certificateCount, cycle, faultBound, never = 20, 9 * time.Millisecond, (memberCount - 1) / 3, 0
 	for name, test := range map[string]struct {
 		// Of all senders, the relay confirms no link of withheldCount. If isInherited, it locks none of theirs either.
 		withheldCount       int
