@@ -49,7 +49,9 @@ In that last run trusted time was 5 to 15 ms wide. Blocks arrived after 50 to 11
 | Skip silent members on slow links too | A nonce can be queued for longer than the interval of two attempts. One run of `TestGroupKeepsTimeAndDeliversAfterADropInBandwidth` never regained time. |
 | Extend a check at the replies' pace on any host | On overloaded hosts that [multiplied the queries](freeze-queries-on-busy-hosts.md). |
 
-**Cost.** With wide rounds, 22 messages a node and second in place of 20 at 130 members. No format or protocol changes. A host whose timers are over 70 ms late still sends no pings, and then has the rounds' width.
+**Cost.** With wide rounds, 22 messages a node and second in place of 20 at 130 members. No format or protocol changes. A host that needs over 70 ms for `n` signatures, or whose timers are that late, still stops its pings,
+unless over `f/2` peers give it narrow bounds. Without that exception, one stall at most hosts gave all of them the rounds' width: 213 ms in the simulator. A single such host stayed narrow, since its peers ping it.
 
-**Tests.** `TestSilentThirdOfALargeGroupDoesNotWidenTime` and `TestFaultyThirdDoesNotWidenTimeWhileNarrowRoundsExpire` in `clock`, `TestFaultyThirdDelaysNoCheckOfALargeGroupByATimeout` in `timekeeper`,
+**Tests.** `TestSilentThirdOfALargeGroupDoesNotWidenTime`, `TestFaultyThirdDoesNotWidenTimeWhileNarrowRoundsExpire` and `TestHostsThatStallAtTimesKeepNarrowing` in `clock`,
+`TestFaultyThirdDelaysNoCheckOfALargeGroupByATimeout` in `timekeeper`,
 and the scenarios `medium-byzantine-silent.toml` and `large-byzantine-silent.toml`.

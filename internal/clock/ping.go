@@ -70,8 +70,10 @@ func (n *Node) needsNarrowing(now time.Duration) bool {
 	rounds, hasRounds := n.trusted.rounds.computeIntersection(now+n.timing.takeoverAge, now, n.config.Drift)
 	isWide := !hasRounds || rounds.Project(now, n.config.Drift).GetWidth() > n.getNarrowWidth()
 	// The duration of rounds and of their votes does not count: faulty members could stop the pings with it.
-	canAfford := roundWorkFactor*max(n.load.verifyTime, n.load.timerDelay) < n.timing.tickInterval/2
-	return isWide && canAfford && !n.isRoundOlder(n.timing.roundLifetime, now)
+	isSlow := roundWorkFactor*max(n.load.verifyTime, n.load.timerDelay) >= n.timing.tickInterval/2
+	// One stall raises those means for seconds. Many narrow estimates show that the host is fast between its stalls.
+	return isWide && !n.isRoundOlder(n.timing.roundLifetime, now) &&
+		(!isSlow || n.countEstimates(n.getNarrowWidth(), now, now) > n.config.Roster.GetFaultBound()/2)
 }
 
 // getNarrowWidth returns the width of rounds up to which a large group does not narrow them. The oldest
@@ -84,16 +86,20 @@ func (n *Node) getNarrowWidth() time.Duration {
 // It counts results, so faulty peers gain nothing from omitting, delaying or falsifying pongs and anchors.
 func (n *Node) lacksEstimates(now time.Duration) bool {
 	maxWidth := max(n.getNarrowWidth(), n.trusted.served.newestRound.Project(now, n.config.Drift).GetWidth()/2)
-	count := 0
+	return n.countEstimates(maxWidth, now+n.timing.roundInterval, now) <= n.config.Roster.GetFaultBound()*9/8
+}
+
+// countEstimates returns the number of peers whose estimate is at most maxWidth wide, and whose pong is valid until validUntil.
+func (n *Node) countEstimates(maxWidth, validUntil, now time.Duration) (count int) {
 	for index := range n.members {
 		clock := &n.members[index].clock
 		estimate, hasEstimate := clock.estimates.computeIntersection(now, now, n.config.Drift)
 		if hasEstimate && estimate.Project(now, n.config.Drift).GetWidth() <= maxWidth &&
-			now+n.timing.roundInterval <= clock.pong.Ping.Counter+n.timing.pongLifetime {
+			validUntil <= clock.pong.Ping.Counter+n.timing.pongLifetime {
 			count++
 		}
 	}
-	return count <= n.config.Roster.GetFaultBound()*9/8
+	return count
 }
 
 // PingPeer sends peer its next ping early, so that it can share the periodic packet. A large group has none.

@@ -92,3 +92,18 @@ func TestFaultyThirdDoesNotWidenTimeWhileNarrowRoundsExpire(t *testing.T) {
 		})
 	}
 }
+
+// Two thirds of the honest hosts stall during some verifications, as virtual machines with steal time do.
+func TestHostsThatStallAtTimesKeepNarrowing(t *testing.T) {
+	t.Parallel()
+	s := startGroupWithWideRounds(t, *largeMemberCount)
+	makeFaulty(s.hosts[:s.roster.GetFaultBound()], dropAllMessages)
+	s.expectService(10 * time.Second)
+	for _, host := range s.getHonestHosts() {
+		if host.index%3 > 0 {
+			host.node.RecordVerifyTime(len(s.hosts), 100*time.Millisecond)
+		}
+	}
+	s.expectService(30 * time.Second)
+	s.expectWidthAtMost(s.hosts[0].node.getNarrowWidth())
+}
