@@ -5,10 +5,13 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/hillcrest-clearing/quorate/evidence"
 	"github.com/hillcrest-clearing/quorate/internal/store/periodfile"
+	"github.com/hillcrest-clearing/quorate/internal/testkit/testroster"
 )
 
 // requireWaitForFile requires that an import into an empty store waits for path, and has linkCount rows after its return.
@@ -75,4 +78,53 @@ func TestImportWaitsForMissingFilesOfAStoreThatOmitsOlderLinks(t *testing.T) {
 	for _, path := range []string{paths[firstIndex], ownPaths[0], ownPaths[len(ownPaths)-1]} {
 		f.requireWaitForFile(path, int(store.archive.getLinkCount()))
 	}
+}
+
+// openStoreOfEpoch returns a store of epoch in a new data directory.
+func (f *adoptionFixture) openStoreOfEpoch(epoch testroster.Epoch) *Store {
+	f.t.Helper()
+	options := newTestOptions(f.fs)
+	options.Directory, options.Retention, options.Roster, options.Rosters = f.t.TempDir(), testRetention, epoch.Roster, epoch.File
+	store, err := openStore(options, smallTuning)
+	requireNoError(f.t, err)
+	f.t.Cleanup(func() { store.Close() })
+	return store
+}
+
+// archiveEpoch returns the path of a new file with two links of epoch.
+func (f *adoptionFixture) archiveEpoch(epoch testroster.Epoch) string {
+	f.t.Helper()
+	earlierPaths, heads, store := listPeriodFiles(f.fs), epoch.GetStartHeads(), f.openStoreOfEpoch(epoch)
+	links := epoch.Deliver(heads, startTime, epoch.SignOpening(0, 1, heads[0]))
+	links = append(links, epoch.Deliver(heads, startTime, epoch.SignBatch(0, heads[0], startTime, evidence.Content{}))...)
+	requireNoError(f.t, store.Commit([]Write{{Deliveries: links}}))
+	requireNoError(f.t, errors.Join(store.ArchivePeriods(f.t.Context(), startTime.Add(24*time.Hour), failFetch), store.Close()))
+	return slices.DeleteFunc(listPeriodFiles(f.fs), func(path string) bool { return slices.Contains(earlierPaths, path) })[0]
+}
+
+// A recovery has taken the number of an epoch that a restore has undone, and the files of both have the same ordinals.
+func TestFilesOfAnUndoneEpochHideNoMissingFile(t *testing.T) {
+	t.Parallel()
+	f, first := &adoptionFixture{workload: newWorkload(0), t: t, fs: vfs.NewMem()}, testroster.NewFirstEpoch(4)
+	current := first.Adopt(first.NewSuccessor(nil, nil), first.GetStartHeads(), startTime)
+	f.archiveEpoch(first.Adopt(first.NewSuccessor(nil, []string{"node-1"}), first.GetStartHeads(), startTime))
+	path := f.archiveEpoch(current)
+	requireNoError(t, f.fs.Rename(path, "/moved"))
+	store := f.openStoreOfEpoch(current)
+	requireMissingFile(t, f.importArchive(store), path)
+	requireNoError(t, errors.Join(f.fs.Rename("/moved", path), f.importArchive(store)))
+	if count := store.archive.getLinkCount(); count != 2 {
+		t.Errorf("the store has %d rows, expected 2", count)
+	}
+}
+
+// Two stores have written files of the same links.
+func TestOnlyAnIntactFileStandsForAMissingOneOfAnotherStore(t *testing.T) {
+	t.Parallel()
+	f := &adoptionFixture{workload: newWorkload(0), t: t, fs: vfs.NewMem()}
+	links := extendBranch(nil, 1, 20, startTime)
+	firstPaths, secondPaths := archiveBranch(t, f.fs, links), archiveBranch(t, f.fs, links)
+	requireNoError(t, f.fs.Remove(secondPaths[2]))
+	editFile(t, f.fs, firstPaths[1], func(data []byte) []byte { return data[:len(data)/2] })
+	f.requireWaitForFile(secondPaths[1], len(links))
 }

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -58,10 +59,8 @@ func (s *Store) openSortedStore(older *Store) (*Store, error) {
 	if err != nil {
 		return nil, err
 	}
-	files, err := lister.listAllFiles()
-	if older.ReportArchiveResult(TaskAdoption, err); !slices.ContainsFunc(files, func(file periodfile.File) bool {
-		return file.IsReference() && file.First < older.parent.base.linkCount
-	}) {
+	hasFile, err := lister.hasSiblingFile(periodfile.Span{End: older.parent.base.linkCount})
+	if older.ReportArchiveResult(TaskAdoption, err); !hasFile {
 		return nil, err
 	}
 	s.repairMutex.Lock()
@@ -78,6 +77,16 @@ func (s *Store) openSortedStore(older *Store) (*Store, error) {
 		s.older.Store(sorted)
 	}
 	return sorted, err
+}
+
+// hasSiblingFile reports whether another store's directory has a file with an ordinal of span. Without one, it fails if one is missing.
+func (d *adopter) hasSiblingFile(span periodfile.Span) (bool, error) {
+	inventory, inventoryError := d.files.ListInventory(false) // A file that returns meanwhile is in the later listing.
+	files, err := d.listAllFiles()
+	if slices.ContainsFunc(files, func(file periodfile.File) bool { return file.IsReference() && file.OverlapsSpan(span) }) {
+		return true, nil
+	}
+	return false, cmp.Or(err, inventoryError, inventory.CheckNamedFiles(span))
 }
 
 // listOlderStores returns those of e.older and e.own that are open.

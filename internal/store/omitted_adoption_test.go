@@ -2,6 +2,7 @@ package store
 
 import (
 	"errors"
+	"fmt"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -40,6 +41,24 @@ func TestStoreThatOmitsOlderLinksAdoptsThemBeforeARecovery(t *testing.T) {
 	store := f.openOmittingStore()
 	if store.CountUnfetched() == 0 {
 		t.Fatal("the store has all links, expected that it omits them without a recovery")
+	}
+	f.adoptBeforeRecovery(store)
+	f.requireHistory(f.fs, store)
+}
+
+func TestStoreThatOmitsOlderLinksWaitsWhileAllTheirFilesAreMissing(t *testing.T) {
+	t.Parallel()
+	f := newAdoptionFixture(t, 1)
+	store, adoption := f.openOmittingStore(), f.newAdoption()
+	for index, path := range f.paths {
+		requireNoError(t, f.fs.Rename(path, fmt.Sprint("/moved-", index)))
+	}
+	adoption.WaitsForAccess, adoption.PrecedesRecovery = true, true
+	_, err := store.AdoptOlderFiles(t.Context(), adoption)
+	requireMissingFile(t, err, f.paths[0])
+	requireMissingFile(t, store.GetStats().RetentionError, f.paths[0])
+	for index, path := range f.paths {
+		requireNoError(t, f.fs.Rename(fmt.Sprint("/moved-", index), path))
 	}
 	f.adoptBeforeRecovery(store)
 	f.requireHistory(f.fs, store)

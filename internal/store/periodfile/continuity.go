@@ -2,24 +2,26 @@ package periodfile
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
+	"path/filepath"
 	"slices"
 	"strings"
 )
 
 // Two things show that a file is missing: an index or a reference with its name, and a later file, since a store leaves no gap.
 
-// locatedSpan is ordinals of directory.
+// locatedSpan is ordinals of directory. It has a Name if it is one file.
 type locatedSpan struct {
-	Span
+	File
 	directory *Directory
 }
 
 // Inventory is a listing of directories of one epoch whose ordinals count the same links.
 type Inventory struct {
-	// present has the spans of the files, in ascending order, and named those of the indexes and references too.
-	present, named []locatedSpan
+	// present has the files, in ascending order. absent has the indexes and references whose ordinals no one file beside them has.
+	present, absent []locatedSpan
 	// extents has, for each directory, the ordinals for which its store has written files.
 	extents []locatedSpan
 }
@@ -30,7 +32,11 @@ func (d *Directory) ListInventory(isOwn bool) (*Inventory, error) {
 	inventory := &Inventory{}
 	slices.Sort(names)
 	for _, name := range names {
-		if strings.HasSuffix(name, OwnSuffix) == isOwn && err == nil {
+		if strings.HasSuffix(name, OwnSuffix) != isOwn || err != nil {
+			continue
+		}
+		var isUndone bool
+		if isUndone, err = d.hasOtherRoster(name); !isUndone && err == nil {
 			err = inventory.addDirectory(d.openSibling(name), slices.Contains(names, name+OlderSuffix+OwnSuffix))
 		}
 	}
@@ -38,27 +44,42 @@ func (d *Directory) ListInventory(isOwn bool) (*Inventory, error) {
 	return inventory, err
 }
 
+// hasOtherRoster reports whether the sibling with name is known to be of another epoch with the same number, which a restore has undone.
+func (d *Directory) hasOtherRoster(name string) (bool, error) {
+	if d.roster.Epoch == 1 || name == filepath.Base(d.path) {
+		return false, nil
+	}
+	found, err := NewDirectory(d.fs, d.openSibling(name).path, d.rosters.FindEpoch(1), d.groupSize).readLaterEpoch()
+	if errors.Is(err, ErrMissing) { // Its files may be of d's epoch.
+		return false, nil
+	}
+	return found.Rosters != nil && found.Rosters.Roster.GetDigest() != d.roster.GetDigest(), err
+}
+
 func compareSpans(left, right locatedSpan) int { return cmp.Compare(left.First, right.First) }
 
 // addDirectory starts the extent of directory at its first named file if its store omitsSkippedLinks, and otherwise at 0.
 func (i *Inventory) addDirectory(directory *Directory, omitsSkippedLinks bool) error {
 	groups, err := directory.listGroups()
-	var named []locatedSpan
+	var named []File
 	for _, groupFirst := range groups {
 		namedFiles, nameError := directory.listNamedFiles(groupFirst) // An index is written after its file, so it is listed first.
 		files, listError := directory.listFiles(groupFirst)
 		for _, file := range files {
-			i.present = append(i.present, locatedSpan{file.Span, directory})
+			i.present = append(i.present, locatedSpan{file, directory})
 		}
+		slices.SortFunc(namedFiles, compareFiles)
 		for _, file := range namedFiles {
-			named = append(named, locatedSpan{file.Span, directory})
+			if !slices.ContainsFunc(files, func(other File) bool { return other.ContainsSpan(file.Span) }) {
+				i.absent = append(i.absent, locatedSpan{file, directory})
+			}
 		}
+		named = append(named, namedFiles...)
 		err = errors.Join(err, nameError, ignoreAbsence(listError))
 	}
 	if len(named) == 0 {
 		return err
 	}
-	slices.SortFunc(named, compareSpans)
 	extent := locatedSpan{directory: directory}
 	if omitsSkippedLinks {
 		extent.First = named[0].First
@@ -66,7 +87,7 @@ func (i *Inventory) addDirectory(directory *Directory, omitsSkippedLinks bool) e
 	for _, file := range named {
 		extent.End = max(extent.End, file.End)
 	}
-	i.named, i.extents = append(i.named, named...), append(i.extents, extent)
+	i.extents = append(i.extents, extent)
 	return err
 }
 
@@ -85,10 +106,45 @@ func (d *Directory) listNamedFiles(ordinal uint64) ([]File, error) {
 
 // CheckContinuity returns an ErrMissing that names a gap in span for which a store has written a file,
 // and which no directory fills with a file or an empty replacement.
-func (i *Inventory) CheckContinuity(span Span) error { return i.checkCoverage(i.extents, span) }
+func (i *Inventory) CheckContinuity(span Span) error {
+	if err := i.checkCoverage(i.extents, span); err != nil {
+		return err
+	}
+	return i.CheckNamedFiles(span)
+}
 
 // CheckNamedFiles is CheckContinuity for ordinals that a store may have passed without a file.
-func (i *Inventory) CheckNamedFiles(span Span) error { return i.checkCoverage(i.named, span) }
+func (i *Inventory) CheckNamedFiles(span Span) error {
+	for _, absent := range i.absent {
+		if !absent.OverlapsSpan(span) {
+			continue
+		}
+		substitutes := &Inventory{}
+		for _, other := range i.present {
+			if !other.OverlapsSpan(absent.Span) {
+				continue
+			} else if err := other.checkSubstitute(absent); err == nil {
+				substitutes.present = append(substitutes.present, other)
+			} else if !errors.Is(err, ErrInvalid) {
+				return fmt.Errorf("%s: %w", other.directory.DescribeFile(other.File), err)
+			}
+		}
+		if err := substitutes.checkCoverage([]locatedSpan{absent}, span); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// checkSubstitute verifies a file of another directory than absent, unless it is empty. The absent file may be its repair.
+func (s locatedSpan) checkSubstitute(absent locatedSpan) error {
+	if s.directory == absent.directory {
+		return nil
+	} else if size, err := s.directory.MeasureFile(s.File); err != nil || size == 0 {
+		return err
+	}
+	return s.directory.VerifyFile(context.Background(), s.File)
+}
 
 func (i *Inventory) checkCoverage(expected []locatedSpan, span Span) error {
 	for _, gap := range i.listGaps(span) {
