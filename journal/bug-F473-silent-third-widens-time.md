@@ -27,14 +27,15 @@ A trace of each round's phases, and of every honest node's width at each tick, s
 
 The three that were also run at 1,000 members (silent, late, and the opener) stay under 34 ms too, with 87 to 165 messages a node and second.
 
-**The refusals** had further causes in the changes of relay, which F474's fixes removed. With those, single runs on a host with 14 to 22 core-s of steal time gave:
+**The refusals** had further causes in the changes of relay, which F474's fixes removed. With those, all runs are below. They span several commits, and had 2 to 42 core-s of steal time unless stated.
 
-| Case | Refused | Longest stall | `/v1/time` width, p99 | Latency, p50 / p99 |
+| Case | Refused | Longest stall | `/v1/time` width, p99 | Latency, p99 |
 | --- | --- | --- | --- | --- |
-| 151, `silent`, twice | 0 | 371 and 817 ms | 92 and 43 ms | 337 / 1,342 and 230 / 1,354 ms |
-| 301, `silent`, 500/s | 0 | 2,131 ms | 120 ms | 447 / 4,104 ms |
-| 151, `withhold-votes` | 0 | 264 ms | 41 ms | 712 / 959 ms |
-| 151, `mixed`, with 64 core-s of steal time | **21%** | 1,446 ms | 165 ms | |
+| 151, `silent`, ten runs with seven seeds | 0 | 199 to 817 ms | 34 to 92 ms | 318 to 1,354 ms |
+| 301, `silent`, 500/s, three runs | 0 | 2,131 to 2,902 ms | 53 to 120 ms | 3,546 to 4,159 ms |
+| 151, `withhold-votes` | 0 | 264 ms | 41 ms | 959 ms |
+| 151, `mixed` | 0 | 903 ms | 82 ms | 2,328 ms |
+| 151, `mixed`, earlier and with 64 core-s of steal time | **21%** | 1,446 ms | 165 ms | |
 
 In that last run trusted time was 5 to 15 ms wide. Blocks arrived after 50 to 110 ms, and the votes then waited 300 to 700 ms for the round that the relay had predicted.
 
