@@ -28,10 +28,11 @@ var behaviors = map[string][]tactic{
 	"unconfirmed-links": {certifyWithoutConfirmation},
 	"late-certificates": {revealAfterEviction},
 
-	"repeat-echoes":    {obstructFailover, voteForFaultyRelays, repeatEchoes},
-	"alternate-stamps": {obstructFailover, voteForFaultyRelays, alternateStamps},
-	"false-rounds":     {obstructFailover, voteForFaultyRelays, proposeFalseRounds},
-	"replay-entries":   {obstructFailover, voteForFaultyRelays, replayEntries},
+	"repeat-echoes":      {obstructFailover, voteForFaultyRelays, repeatEchoes},
+	"alternate-stamps":   {obstructFailover, voteForFaultyRelays, alternateStamps},
+	"false-rounds":       {obstructFailover, voteForFaultyRelays, proposeFalseRounds},
+	"replay-entries":     {obstructFailover, voteForFaultyRelays, replayEntries},
+	"empty-certificates": {obstructFailover, voteForFaultyRelays, sendEmptyCertificates},
 
 	"censor":                 {obstructFailover, censorSenders},
 	"partial-relay":          {obstructFailover, omitVictims},
@@ -52,6 +53,7 @@ var behaviors = map[string][]tactic{
 
 	"reject-victims":  {withholdBlocks, frameRelays, rejectVictims},
 	"serve-witnesses": {obstructFailover, serveThroughWitnesses},
+	"few-witnesses":   {obstructFailover, serveThroughFewWitnesses},
 	"starve-victims":  {frameRelays, rejectVictims, serveThroughWitnesses, falsifyProbeReplies},
 
 	"drop-forwards":  {keepTree, dropEnvelopes},

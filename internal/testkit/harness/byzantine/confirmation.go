@@ -33,7 +33,7 @@ func withholdConfirmations(m *member) {
 		}
 		block := blocks[index]
 		if block.altered[certificate.Digest] == nil {
-			block.altered[certificate.Digest] = m.rejectConfirmations(block.Block, certificate)
+			block.altered[certificate.Digest] = m.rejectItems(certificate, len(block.Proposed)+len(block.Repetitions), block.CountItems())
 		}
 		return block.altered[certificate.Digest]
 	}
@@ -62,14 +62,15 @@ func withholdConfirmations(m *member) {
 	})
 }
 
-// rejectConfirmations returns a bare quorum of the votes in certificate, in which this member's rejects the confirmations
-// of block. It keeps the earliest votes, so that the fresh links keep their echo certificate.
-func (m *member) rejectConfirmations(block *wire.Block, certificate *evidence.Certificate) *evidence.Certificate {
-	vote := evidence.Vote{Voter: m.self, Interval: evidence.Interval{Earliest: block.Round, Latest: block.Round}}
-	for index := range block.Confirmations {
-		vote.Reject(len(block.Proposed) + len(block.Repetitions) + index)
+// rejectItems returns a bare quorum of the votes in certificate, in which this member's rejects the items
+// from start up to end. It keeps the earliest votes, so that the other fresh links keep their echo certificate.
+func (m *member) rejectItems(certificate *evidence.Certificate, start, end int) *evidence.Certificate {
+	round := m.roster.ComputeRound(&certificate.BlockHeader)
+	vote := evidence.Vote{Voter: m.self, Interval: evidence.Interval{Earliest: round, Latest: round}}
+	for index := start; index < end; index++ {
+		vote.Reject(index)
 	}
-	m.roster.SignVote(block.Digest, &vote, m.key)
+	m.roster.SignVote(certificate.BlockDigest, &vote, m.key)
 	others := slices.DeleteFunc(slices.Clone(certificate.Votes), func(other evidence.Vote) bool { return other.Voter == m.self })
 	slices.SortFunc(others, func(a, b evidence.Vote) int { return cmp.Compare(a.Interval.Latest, b.Interval.Latest) })
 	return m.roster.NewCertificate(certificate.BlockHeader, replaceVote(others[:m.roster.GetQuorumSize()-1], vote))

@@ -127,13 +127,26 @@ func repeatEchoes(m *member) {
 
 // alternateStamps gathers hidden echo certificates for several stamps of each batch. Then, in its term and after
 // it, it shows them in ascending order of round, each to half of the honest members and just after the last has taken effect.
-func alternateStamps(m *member) {
+func alternateStamps(m *member) { hideStamps(m, func(*evidence.Certificate) {}) }
+
+// sendEmptyCertificates is alternateStamps with a certificate of no item for each block. Its cycles
+// are then on time, and no lock waits for a confirmation, so only the senders can find it late.
+func sendEmptyCertificates(m *member) {
+	hideStamps(m, func(hidden *evidence.Certificate) {
+		m.sendMessage(&wire.Certificate{Certificate: m.rejectItems(hidden, 0, len(hidden.Entries))}, m.peers...)
+	})
+}
+
+func hideStamps(m *member, handleHidden func(*evidence.Certificate)) {
 	const stampCount, revealInterval = 8, 30 * time.Millisecond
 	replaceRelay(m, func(r *ownRelay) {
 		var hidden []map[int][]evidence.Delivery
 		for range stampCount {
 			round := m.pickRound()
-			locks, _ := r.echoChains(round, r.buildChains(round, nil))
+			locks, certificate := r.echoChains(round, r.buildChains(round, nil))
+			if certificate != nil {
+				handleHidden(certificate)
+			}
 			if len(locks) == 0 {
 				break
 			}

@@ -30,10 +30,22 @@ func rejectVictims(m *member) {
 }
 
 // serveThroughWitnesses takes a victim's entries only from the other honest members, without whose complaints no relay is replaced.
-func serveThroughWitnesses(m *member) {
+func serveThroughWitnesses(m *member) { serveVictimsThrough(m, m.listOtherHonestPeers()) }
+
+// serveThroughFewWitnesses ignores as many further witnesses as leave the complaints one short of the threshold.
+func serveThroughFewWitnesses(m *member) {
+	others := m.listOtherHonestPeers()
+	serveVictimsThrough(m, others[min(m.roster.GetFaultBound()/2, len(others)):])
+}
+
+func (m *member) listOtherHonestPeers() []int {
+	return slices.DeleteFunc(slices.Clone(m.honest), func(peer int) bool { return slices.Contains(m.victims, peer) })
+}
+
+func serveVictimsThrough(m *member, witnesses []int) {
 	m.usesForwarders = true
 	filterReceived(m, func(peer int, submit *wire.Submit) bool {
-		return !slices.Contains(m.victims, submit.GetSender(peer)) || slices.Contains(m.honest, peer) && !slices.Contains(m.victims, peer)
+		return !slices.Contains(m.victims, submit.GetSender(peer)) || slices.Contains(witnesses, peer)
 	})
 }
 
