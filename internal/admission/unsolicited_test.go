@@ -1,11 +1,13 @@
 package admission
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
 	"github.com/hillcrest-clearing/quorate/evidence"
 	"github.com/hillcrest-clearing/quorate/internal/broadcast"
+	"github.com/hillcrest-clearing/quorate/internal/testkit/knownbug"
 	"github.com/hillcrest-clearing/quorate/internal/wire"
 )
 
@@ -137,5 +139,36 @@ func TestBlocksOfAnEarlierTermPauseTheirRelayOnlyAfterALifetime(t *testing.T) {
 		if isPaused := c.IsPaused(now, current); isPaused != (now > time.Minute) {
 			t.Errorf("IsPaused is %t at %s, expected a pause only a block lifetime after the first block", isPaused, now)
 		}
+	}
+}
+
+// The relay cannot tell these from the windows that honest senders repeat under overload.
+func TestSubmissionsThatEnterNoBlockTakeASmallShareOfTheRelay(t *testing.T) {
+	const duration, size, maxBytesPerSecond = 10 * time.Second, evidence.MaxBodySize, 25_000_000
+	c, readBytes := newTestController(301), 0
+	c.SetRelays(broadcast.Relays{Current: self, Successor: successor, Previous: previous})
+	for now := time.Duration(0); now < duration; now += PollInterval {
+		read, _ := floodBytes(c, now, buildMessage(wire.KindSubmit, size))
+		readBytes += read
+	}
+	var violation error
+	if rate := readBytes / int(duration.Seconds()); rate > maxBytesPerSecond {
+		violation = fmt.Errorf("the relay reads %d bytes a second, expected at most %d", rate, maxBytesPerSecond)
+	}
+	knownbug.ExpectFailure(t, "K321", violation)
+}
+
+func TestShortUselessMessagesShareOneRate(t *testing.T) {
+	const duration, maxCount = 10 * time.Second, 8000
+	c, count := newTestController(61), 0
+	for now := time.Duration(0); now < duration; now += PollInterval {
+		for peer := 41; peer < 61; peer++ {
+			for ; !c.IsPaused(now, peer); count++ {
+				c.ChargeMessage(now, peer, wire.KindHeads, 2, Work{IsInvalid: true})
+			}
+		}
+	}
+	if count > maxCount {
+		t.Errorf("the node reads %d invalid messages in %s, expected at most %d", count, duration, maxCount)
 	}
 }
