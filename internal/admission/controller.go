@@ -7,6 +7,7 @@
 package admission
 
 import (
+	"math"
 	"time"
 
 	"github.com/hillcrest-clearing/quorate/evidence"
@@ -21,8 +22,9 @@ const PollInterval = ratelimit.DefaultRepayInterval
 // invalidMessagePenalty is how long a peer's submissions are verified alone after an invalid message.
 const invalidMessagePenalty = 10 * time.Minute
 
-// afterNextBlock as peer.relaysUntil stands for one block lifetime after the peer's next block.
-const afterNextBlock = -1
+// As peer.relaysUntil, afterNextBlock stands for one block lifetime after the peer's next block, and whileCandidate
+// for as long as Work.IsCandidate holds, and then afterNextBlock.
+const afterNextBlock, whileCandidate = -1, math.MaxInt64
 
 // NoRelays is the state of a new Controller.
 var NoRelays = broadcast.Relays{Current: broadcast.NoRelay, Successor: broadcast.NoRelay, Previous: broadcast.NoRelay}
@@ -46,7 +48,7 @@ type peer struct {
 	isExposed  bool
 	aloneUntil time.Duration
 	backlog    backlog
-	// Until relaysUntil, the peer's blocks may be of a term that has ended.
+	// Until relaysUntil, the peer's blocks may be for all senders, in a term that this node does not follow.
 	relaysUntil time.Duration
 	// Until replyAwaitedUntil, the peer may answer a request of this node.
 	replyAwaitedUntil time.Duration
@@ -116,7 +118,9 @@ type Work struct {
 	// IsTimeMessage is true for a message of package clock, which bounds its own signature checks.
 	IsTimeMessage bool
 	// IsExposed is the engine's IsExposed for the peer, after the message, or nil if it is unknown.
-	IsExposed      *bool
+	IsExposed *bool
+	// IsCandidate is the engine's IsCandidate for the peer, after a block.
+	IsCandidate    bool
 	SignatureCount int
 	// EngineTime is the time in the engine, and DeliveredCount the number of batches that it delivered meanwhile.
 	EngineTime     time.Duration
@@ -131,6 +135,14 @@ func (c *Controller) ChargeMessage(now time.Duration, peer int, kind wire.Kind, 
 		c.peers[peer].aloneUntil = now + invalidMessagePenalty
 	} else if work.IsExposed != nil {
 		c.peers[peer].isExposed = *work.IsExposed
+	}
+	if work.IsCandidate && c.peers[peer].relaysUntil != whileCandidate {
+		c.unsolicited.Charge(now, peer, -c.unsolicited.GetDebt(now, peer))
+	}
+	if work.IsCandidate {
+		c.peers[peer].relaysUntil = whileCandidate
+	} else if kind == wire.KindBlock && c.peers[peer].relaysUntil == whileCandidate {
+		c.peers[peer].relaysUntil = afterNextBlock
 	}
 	switch {
 	case IsBulk(kind):

@@ -172,3 +172,21 @@ func TestShortUselessMessagesShareOneRate(t *testing.T) {
 		t.Errorf("the node reads %d invalid messages in %s, expected at most %d", count, duration, maxCount)
 	}
 }
+
+// The node follows another relay than most members, and gets the blocks of theirs at the full rate.
+func TestBlocksOfACandidatePauseItOnlyAfterItsTerm(t *testing.T) {
+	const termEnd = 10 * time.Second
+	c, block := newTestController(61), buildMessage(wire.KindBlock, 32<<10)
+	for now := time.Duration(0); now < 2*termEnd; now += 10 * time.Millisecond {
+		if floodBytes(c, now, block); now%time.Second == 0 {
+			c.ChargeMessage(now, other, wire.KindBlock, len(block), Work{IsCandidate: now < termEnd})
+		}
+		if c.AdmitMessage(now, other, block); c.IsPaused(now, other) {
+			if now < termEnd+c.roster.Limits.BlockLifetime {
+				t.Errorf("the candidate is paused after %s, expected no pause before its last blocks have expired", now)
+			}
+			return
+		}
+	}
+	t.Error("the peer is not paused after its term")
+}

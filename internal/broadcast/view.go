@@ -121,3 +121,6 @@ func (v View) GetLoad() local.Load { return v.roles.member.Load }
 
 // GetCycleTime returns the recent time from a block of the relay to its certificate.
 func (v View) GetCycleTime() time.Duration { return v.roles.member.CycleTime }
+
+// IsCandidate reports whether other members may follow member as the relay, although this one does not.
+func (v View) IsCandidate(member int) bool { return v.roles.election.IsCandidate(member) }

@@ -37,6 +37,8 @@ type terms struct {
 	excluded int
 	// hasForged is indexed by member. It is true from an invalid ticket until the next term.
 	hasForged []bool
+	// candidateTerms is indexed by member. It has the last term for which that member has shown its own valid and low ticket.
+	candidateTerms []uint64
 	// drawnTerm is the last term for which this member has complained or seen a certificate, first at askedAt.
 	drawnTerm uint64
 	askedAt   time.Duration
@@ -52,7 +54,7 @@ func newTerms(member *local.Member, lottery Lottery, mayDraw func() bool, isExpo
 	return terms{
 		member: member, lottery: lottery, mayDraw: mayDraw, isExposed: isExposed, excluded: local.NoMember, createdAt: member.Now.Counter,
 		collector:  collector{roster: member.Roster, complaints: make([][]*wire.Complaint, memberCount)},
-		statements: make([]wire.Term, memberCount), hasForged: make([]bool, memberCount),
+		statements: make([]wire.Term, memberCount), hasForged: make([]bool, memberCount), candidateTerms: make([]uint64, memberCount),
 	}
 }
 
@@ -169,12 +171,15 @@ func (t *terms) drawTicket(term uint64) {
 		return
 	}
 	ticket := t.lottery.DrawTicket(term)
-	rank := binary.BigEndian.Uint64(ticket.Output[:]) / (math.MaxUint64 / uint64(len(t.statements)))
-	if rank < candidateCount && (term != t.current+1 || isLower(ticket, t.winners[1])) {
+	if t.mayWin(ticket) && (term != t.current+1 || isLower(ticket, t.winners[1])) {
 		t.statements[member.Self] = wire.Term{Purpose: wire.TermCandidacy, Number: term, Ticket: ticket}
 		member.Send(local.AllPeers, new(t.statements[member.Self]))
 		t.considerTicket(member.Self)
 	}
+}
+
+func (t *terms) mayWin(ticket *wire.Ticket) bool {
+	return binary.BigEndian.Uint64(ticket.Output[:])/(math.MaxUint64/uint64(len(t.statements))) < candidateCount
 }
 
 func (t *terms) buildStatus() *wire.Term { return &wire.Term{Number: t.current, Ticket: t.winners[0]} }
