@@ -51,7 +51,7 @@ That case misses the test's limits, which hold at 61 members. The simulator pric
 ## Wrong guesses
 
 - **That a pause is free.** A paused liar neither votes nor forwards, so a flood turns into a silent third within a second. The liars could always do that, but `flood` did not, and its first second is now slower.
-- **That a paused connection holds little.** Its sender's kernel took 4 MiB. At 151 members on one machine TCP ran out of memory, and all connections lost packets: 25 to 59% of the publishes failed. With `TCP_NOTSENT_LOWAT` none did.
+- **That a paused connection holds little.** Its sender's kernel took 4 MiB. At 151 members on one machine TCP ran out of memory, and all connections lost packets: a quarter of the publishes failed. With `TCP_NOTSENT_LOWAT` none did, in one run each on a shared host.
   The receive buffer can still hold 1 to 3 MB. `TCP_WINDOW_CLAMP` during the pause halved that in an experiment, and was not built.
 - **That only liars send blocks without being the relay.** After two quick changes, an honest relay was paused for its last blocks. And three members followed a faulty winner that the others had exposed,
   paused the honest relay for 27 s, and stopped being current. Hence the block lifetime after a term, and `IsCandidate`. About four liars in each term can show such a ticket, and are then not paused for blocks.
@@ -68,7 +68,9 @@ Members that relay for themselves share 1 MB/s, and no chain above 304 KiB is pu
 
 ## Open
 
-- **The relay reads 250 MB/s of submissions that enter no block,** after bursts of as much for ten seconds, and as many pushes (`TestSubmissionsThatEnterNoBlockTakeASmallShareOfTheRelay`).
+- **The p99 is not shown to be within twice that of `steady`.** The last runs of 10 s had 203 ms for `flood-relays`, 272 for `repeat-envelopes`, 295 for `flood` and 428 for `flood-forwarders`, with 113 for `steady`.
+  The first seconds set each. In `flood`, one member lacked the last certificate of the exposed relay, and fetched it 260 ms later. In `flood-forwarders`, the entries of the first relay's last block waited 400 ms for a second change.
+- **The relay reads 250 MB/s of submissions that enter no block,** or of pushes, and twice that in the first ten seconds (`TestSubmissionsThatEnterNoBlockTakeASmallShareOfTheRelay`).
   A common rate with a refund for each included entry was considered. Under overload the honest senders repeat over 50 MB/s by calculation, and witnesses may forward 31, so it would delay their votes or gain little.
 - Short valid messages still share half a core by the prices. A lower share needs lower rates for all that honest members send for others.
 - Each liar's first message is read whatever its size, and about 0.5 MB before its pause.
