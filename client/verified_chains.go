@@ -155,6 +155,7 @@ func (c *epochChains) fetchLinks(ctx context.Context, node *upstream.Connection)
 		}
 	}
 	if slices.Min(heights) != linkorder.SkipSender {
+		node.CheckLinks = c.checkClaimedHeights
 		links, err := node.FetchLinks(ctx, c.roster, heights)
 		if err != nil && !errors.Is(err, chainproof.ErrTraceUnfinished) { // A long trace takes several fetches, and is no failure.
 			return err
@@ -169,6 +170,22 @@ func (c *epochChains) fetchLinks(ctx context.Context, node *upstream.Connection)
 		}
 	}
 	c.hasFetched = true
+	return nil
+}
+
+// checkClaimedHeights requires that each sender's first link has the sequence of its head, if that head is only a claim.
+// A trace keeps the digests around the requested heights, so a false one would drop the work of the other nodes' turns.
+func (c *epochChains) checkClaimedHeights(links []evidence.Delivery) error {
+	isChecked := make([]bool, len(c.chains))
+	for _, link := range links {
+		sender := link.Ready.Sender
+		tip := c.chains[sender].GetTip()
+		if isClaim := tip.Digest == (evidence.Digest{}) && tip.LastSequence > 0; isClaim && !isChecked[sender] && !c.CanFollow(tip, link) {
+			return fmt.Errorf("the node has sequence %d of %s at height %d, and has supplied no such link",
+				tip.LastSequence, c.roster.Members[sender].Name, tip.Height+1)
+		}
+		isChecked[sender] = true
+	}
 	return nil
 }
 

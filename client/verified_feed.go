@@ -250,7 +250,7 @@ func (f *verifiedFeed) runFetch(ctx context.Context, fetch func(context.Context,
 	ctx, cancel := f.limitRequest(ctx, *shift)
 	defer cancel()
 	err := fetch(ctx, f.getConnection())
-	if err != nil && ctx.Err() != nil {
+	if ctx.Err() != nil { // An unfinished trace counts too, since each further fetch repeats its frame.
 		*shift = min(*shift+1, upstream.MaxTimeoutShift)
 	}
 	if err != nil {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"math"
 	"slices"
+	"time"
 
 	"github.com/hillcrest-clearing/quorate/evidence"
 	"github.com/hillcrest-clearing/quorate/internal/codec"
@@ -21,6 +22,9 @@ const maxTraceLength = 256
 // A follower traces its whole catch-up, so AppendEntries continues up to maxLongTraceLength entries,
 // while it has read less than maxLongTraceSize bytes of payloads.
 const maxLongTraceLength, maxLongTraceSize = 4096, 2 << 20
+
+// maxLongTraceDuration ends such a reply well within a reader's shortest timeout. Each link can need another read from a bucket.
+const maxLongTraceDuration = 500 * time.Millisecond
 
 // ReadFunc returns the stored link of sender at height, or nil if it is absent or unreadable.
 type ReadFunc func(sender int, height uint64) *evidence.Link
@@ -70,7 +74,8 @@ func (q *Query) AppendReply(buffer []byte, unforkedSince evidence.Time, readLink
 }
 
 // AppendEntries appends a list of the first ready entries of each sender from its item of lastHeights down to that of firstHeights.
-// It skips a sender whose first height is 0 or above its last one.
+// It skips a sender whose first height is 0 or above its last one. After the first read of each sender, it continues for
+// maxLongTraceDuration, or for as long as those reads took if that is longer.
 func AppendEntries(buffer []byte, firstHeights, lastHeights []uint64, readLink ReadFunc) []byte {
 	var spans []span
 	for sender, first := range firstHeights {
@@ -78,7 +83,15 @@ func AppendEntries(buffer []byte, firstHeights, lastHeights []uint64, readLink R
 			spans = append(spans, span{sender: sender, first: first, last: lastHeights[sender]})
 		}
 	}
-	return appendSpans(buffer, spans, maxLongTraceLength, readLink)
+	startedAt, readCount, deadline := time.Now(), 0, time.Time{}
+	return appendSpans(buffer, spans, maxLongTraceLength, func(sender int, height uint64) *evidence.Link {
+		if readCount++; readCount == len(spans)+1 {
+			deadline = time.Now().Add(max(maxLongTraceDuration, time.Since(startedAt)))
+		} else if readCount > len(spans) && time.Now().After(deadline) {
+			return nil
+		}
+		return readLink(sender, height)
+	})
 }
 
 // ReadEntries reads the encoding of AppendEntries. It verifies no signature, since only the digests count.

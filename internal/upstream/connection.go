@@ -18,7 +18,6 @@ import (
 	"github.com/hillcrest-clearing/quorate/evidence"
 	"github.com/hillcrest-clearing/quorate/internal/attestation"
 	"github.com/hillcrest-clearing/quorate/internal/chainproof"
-	"github.com/hillcrest-clearing/quorate/internal/codec"
 	"github.com/hillcrest-clearing/quorate/internal/wire"
 )
 
@@ -37,6 +36,8 @@ type Connection struct {
 	DropsCoveredCertificates bool
 	// Tracer has the reader's roster, and proves the results of FetchLinks. The connections of one reader share it.
 	Tracer *chainproof.Tracer
+	// CheckLinks is nil, or can refuse the certified links of FetchLinks before Tracer adapts its traces to their heights.
+	CheckLinks func([]evidence.Delivery) error
 
 	transferCount atomic.Int32
 }
@@ -169,28 +170,33 @@ func readFrame(body io.Reader, size, maxSize int64) ([]byte, error) {
 	return frame.Bytes(), err
 }
 
-// FetchLinks returns links above heights that c.Tracer has proven, at least one.
-func (c *Connection) FetchLinks(ctx context.Context, roster *evidence.Roster, heights []uint64) (links []evidence.Delivery, _ error) {
-	c.transferCount.Add(1)
-	defer c.transferCount.Add(-1)
+// fetchFrame returns the certified links of one frame.
+func (c *Connection) fetchFrame(ctx context.Context, roster *evidence.Roster, heights []uint64) (links []evidence.Delivery, _ error) {
 	err := c.readLinks(ctx, roster, heights, false, func(frame []evidence.Delivery) bool {
 		isFirst := links == nil // Reading on to the end keeps the connection.
 		links = append([]evidence.Delivery{}, frame...)
 		return isFirst
 	})
+	return links, err
+}
+
+// FetchLinks returns links above heights that c.Tracer has proven, at least one.
+func (c *Connection) FetchLinks(ctx context.Context, roster *evidence.Roster, heights []uint64) ([]evidence.Delivery, error) {
+	c.transferCount.Add(1)
+	defer c.transferCount.Add(-1)
+	links, err := c.fetchFrame(ctx, roster, heights)
 	if err != nil {
 		return nil, err
 	} else if len(links) == 0 {
 		return nil, fmt.Errorf("the upstream has none of the missing links of epoch %d", roster.Epoch)
 	}
-	fetchEntries := func(ctx context.Context, firstHeights, lastHeights []uint64) ([]*evidence.Ready, error) {
-		data, err := c.FetchBody(ctx, "/v1/evidence/entries",
-			url.Values{"epoch": {fmt.Sprint(roster.Epoch)}, "first": {formatList(firstHeights)}, "last": {formatList(lastHeights)}})
-		reader := codec.NewReader(data)
-		entries := chainproof.ReadEntries(roster, reader)
-		return entries, cmp.Or(err, reader.Finish())
+	if c.CheckLinks != nil {
+		if err := c.CheckLinks(links); err != nil {
+			return nil, err
+		}
 	}
-	if err := c.Tracer.ProveLinks(ctx, roster, heights, links, fetchEntries); err != nil {
+	fetcher := &entryFetcher{connection: c, roster: roster, windowLength: initialWindowLength}
+	if err := c.Tracer.ProveLinks(ctx, roster, heights, links, fetcher.fetchEntries); err != nil {
 		return nil, err
 	}
 	return links, nil
