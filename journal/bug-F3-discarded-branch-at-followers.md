@@ -19,7 +19,7 @@ If they differ, the trace starts again. Otherwise a faulty upstream's turn loses
 | Hold each streamed link until it is attested | Up to 500 ms more latency. |
 | Keep the trace from the first head | After a rollback during the catch-up, it accepts the discarded branch and refuses every honest upstream. |
 
-**Cost.** A catch-up that exceeds one frame needs an upstream with `/v1/evidence/entries`, which the fourth release lacks. The upstream reads the ready entries of the remaining epoch before the first record,
+**Cost.** A catch-up that exceeds one frame uses `/v1/evidence/entries`, which the fourth release lacks ([F597](bug-F597-F601-costs-of-traces-and-retired-keys.md)). The upstream reads the ready entries of the remaining epoch before the first record,
 and each link up to three more times in all. A reply now has up to 4,096 entries, and waits for live streams like other catch-ups. A damaged range delays the links below it too, unless another upstream has it.
 A verified subscription read 13,866 bulletins of four senders, each published alone, in 0.45 to 0.49 s against 0.23 to 0.25 s before. Its first record came after 0.22 s against 0.05 s
 (three alternating runs, on loopback, on a loaded 32-core host). A live stream only computes one release time for each sender of a frame.

@@ -23,7 +23,7 @@ Members and followers report a release only inside evidence, and a verified subs
 | Withhold `Pinned` if a release contradicts the checkpoints | It passes the marked test, whose time was an hour late. The harmful time is an earlier one, within the period. |
 | Apply the rule only to pinned exports | A forger drops the pin proof, and an honest member's proof still has a certificate that it has fetched. |
 | Count a certificate that has over `f` votes of current keys | One honest lock can still be outranked, so it proves no release. |
-| Take the time of the pinned checkpoint that covers the link | Sound, but an export that is complete for a cutoff ends after it, so hardly a verdict changes. |
+| Take the time of the pinned checkpoint that covers the link | Sound. It was dropped because an export that is complete for a cutoff ends after it. That misses earlier files and epochs: see [F601](bug-F597-F601-costs-of-traces-and-retired-keys.md). |
 | Pin each member's confirmations | It would keep the honest verdicts of later epochs. It needs a leaf for each block, a path for each certificate and a new evidence format, and helps no existing file. |
 
 **Cost.** After such a change of keys, honest evidence of the earlier epochs stays valid, confirmed and pinned, but proves no cutoff under the new roster file.

@@ -94,7 +94,7 @@ func (p *proofFindings) writeText(page *page) {
 	case bulletin.Release != nil:
 		page.writeField("Released", "by "+bulletin.Release.Latest.String())
 	case p.isForgeable:
-		page.writeField("Released", "not proven: retired keys can sign the votes of this epoch")
+		page.writeField("Released", "not proven: retired keys and faulty members can be a quorum of this epoch")
 	default:
 		page.writeField("Released", "not proven: this file has no confirming votes")
 	}
