@@ -72,7 +72,8 @@ func TestLargeGroupOnStallingHostsKeepsItsRelayAndItsLoad(t *testing.T) {
 	}
 	s.interceptsTransfer = func(from *host, transfer dissemination.Transfer, send func()) bool {
 		kind := wire.Kind(transfer.Data[0])
-		if kind != dissemination.KindEnvelope && kind != dissemination.KindBundle || !slices.Contains(s.absent, from) {
+		isWithheld := slices.Contains([]wire.Kind{dissemination.KindEnvelope, dissemination.KindBundle, wire.KindVote}, kind)
+		if !isWithheld || !slices.Contains(s.absent, from) {
 			return false
 		}
 		if kind == dissemination.KindEnvelope && from.member%2 == 0 {
