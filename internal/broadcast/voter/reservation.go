@@ -78,7 +78,9 @@ func (l *Ledger) lockOrDeferChain(links []*evidence.Link, certificate *evidence.
 	if len(added) == 0 || sharedCount < len(stream.locks) && stream.lockStates[sharedCount].round >= round {
 		return l.lockChain(links, certificate)
 	}
-	if isAttached && round > stream.deferredRound && l.admitsLocks(stream, sharedCount, added) {
+	// One block can have several links of the chain.
+	isHigher := round > stream.deferredRound || round == stream.deferredRound && sharedCount+len(added) > len(stream.deferred)
+	if isAttached && isHigher && l.admitsLocks(stream, sharedCount, added) {
 		stream.deferred, stream.deferredRound = slices.Concat(stream.locks[:sharedCount], chain.WrapLinks(added)), round
 		stream.deferred[len(stream.deferred)-1].Certificate = certificate
 	}

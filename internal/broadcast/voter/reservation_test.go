@@ -43,6 +43,16 @@ func TestHandoverReservesAChainForTheRelay(t *testing.T) {
 			n.flush()
 			n.requireLocks(hidden[2].Link)
 		},
+		"all links of one deferred round apply afterwards": func(n *testedNode, root *evidence.Link) {
+			batches := n.BuildBatchLinks(root, 2, 1)
+			links := n.stampChain(n.startRound(), root, batches[0].Subject, batches[1].Subject)
+			certificate := n.CertifyAs(roletest.Other, links[0].Ready.Time, links[0].Ready.Digest, links[1].Ready.Digest)
+			n.reserveStream(links[0])
+			n.absorb(evidence.Delivery{Link: links[0], Certificate: certificate}, evidence.Delivery{Link: links[1], Certificate: certificate})
+			n.ledger.ReleaseStream(roletest.Sender)
+			n.flush()
+			n.requireLocks(links...)
+		},
 		"the relay replaces a lock without a pause": func(n *testedNode, root *evidence.Link) {
 			hidden := n.buildHiddenLocks(root, 4)
 			n.Member.RelayTimeout = 10 * n.Limits.StampWindow
