@@ -33,10 +33,13 @@ Single runs of 61 nodes at 3,000 bulletins/s on a shared 32-core host, so the co
 | Step | Result |
 | --- | --- |
 | Rule 3 with a factor of 1.25 | 5 changes in `silent-and-pauses`. The paused member was still catching up when its next pause began, so two pauses merged. |
-| A factor of 2 | 4 changes, of which one replaces the silent first relay. |
+| A factor of 2 | 4 and 5 changes, of which one replaces the silent first relay. Two runs of 5 s had 4 and 7. In the last the host stalled, and relays sent no heartbeat in time. |
 | 30 ms also in the warm-up | Three silent relays in a row added 230 ms in the simulator, against 197 without. Not kept. |
 | A mean of 7.5 ms above the floor | `imitate-pauses` had 14 changes on a busy host: honest cycles of 12 to 20 ms exceeded the allowance of 11. |
 | 12 ms | 4 changes and a p99 of 141 ms, on a quieter host. `slow-relay` had 66 ms and `marginal-relay` 103, without a change. |
+| A rejected item that only silent voters could complete is retried at once | Five retries used up a sender's budget within 0.1 s, and it then waited 0.5 s. The cause of the rejections was the next row. Not kept, and not tried again. |
+| A handover defers all links of a hidden certificate | It had kept only the first of one round. Voters with the others rejected the busiest senders for 0.2 s, in a third of the runs of `withhold-tickets` and `split-tickets`. |
+| A new relay's first stamps allow 150 µs for each link | Its backlog misses the stamp after most changes. But a paused relay then cost 52 ms in the simulator, where 50 are allowed. Not kept. |
 
 **Wrong guess.** The tolerance would belong in `RelayTimeout`. Faulty relays could then have raised the timeouts that protect against hidden certificates.
 
@@ -45,5 +48,6 @@ it can stall for 0.5 s and keep a mean of 125 ms, for 16 s. At 301 members it ca
 
 **What remains.** Faulty members still end an honest term with a quarter of the others if a cycle takes 30 ms longer, and each of their own terms costs 50 to 100 ms.
 A relay that spends cycles on useless blocks is judged only by the senders' steps, so `false-rounds` keeps a term for seconds on a busy host.
+Under `reject-victims` most blocks need two certificates, and the victims' witnesses replace honest relays. Bursts, and the discarded entries of a sender whose retries are used up, are unchanged.
 
 **Tests.** `TestPausesOfNeededVotersReplaceNoRelay`, `stalls_test.go` and `TestLapseOfTimeExcusesNoRelayThatSendsNothing` in `election`, and the scenarios `silent-and-pauses` and `byzantine-imitate-pauses`.

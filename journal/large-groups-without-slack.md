@@ -32,10 +32,13 @@ Each row has the changes of the rows above, and one to four seeds. They differ w
 | Allowance by size, a longer target delay, a first rating of forwarders | | 1.1 to 1.4 | 5.2 to 9.9 |
 | Failed forwarders are replaced by any member that moves | | | 2.6 to 11.4 |
 | **By a timely member,** and repairs at 1.5 times the wait | | | 0.7 to 0.9 |
-| All, with the predictions below | | 1.0 to 1.1 | 1.2 to 2.3 |
+| All, with the predictions below | 1.0 to 4.7 | 1.0 to 3.0 | 0.8 to 1.0 |
 
-The last row has a publish p50 of 0.7 to 1.5 s and a p99 of 1.7 to 4.4 s, with at most one change. Without faults the p99 is 0.6 to 1.2 s, so **twice that is missed** in some runs.
+In the other rows, dropping members still repeated their votes after a repair. The last row has three seeds, a publish p50 of 1.0 to 1.4 s and a p99 of 1.6 to 2.2 s, without a change of relay.
+One run with killed members had a change, and a p99 of 6.5 s. Without faults the p99 is 0.6 to 1.2 s, so **twice that is often missed**.
 A cycle waits for the longest stall among 25 machines, and its block grows meanwhile.
+
+One run of 10 s with 1,000 members, of which 333 dropped but repeated their votes, had a p50 of 0.7 s, a p99 of 1.1 s, a longest wait of 0.7 s and no change. None of this has run on separate machines, or with floods.
 
 **Free positions went to the liars.** Members that withhold receipts always seem lost, so they move most often, and took each position that a failed forwarder had left.
 

@@ -25,7 +25,7 @@ func TestManyOmittedSendersEndOnlyAFewTermsBeyondTheBudget(t *testing.T) {
 		e.electAnother()
 	}
 	for count := range senderChangeBurst + 1 {
-		for sender := range e.Roster.GetFaultBound()/2 + 1 {
+		for sender := range e.GetFaultBound()/2 + 1 {
 			e.requireRequest(false)
 			e.ReportOmittedSender(sender)
 			e.update()

@@ -48,7 +48,7 @@ func TestHandoverReservesAChainForTheRelay(t *testing.T) {
 			links := n.stampChain(n.startRound(), root, batches[0].Subject, batches[1].Subject)
 			certificate := n.CertifyAs(roletest.Other, links[0].Ready.Time, links[0].Ready.Digest, links[1].Ready.Digest)
 			n.reserveStream(links[0])
-			n.absorb(evidence.Delivery{Link: links[0], Certificate: certificate}, evidence.Delivery{Link: links[1], Certificate: certificate})
+			n.absorb([]evidence.Delivery{{Link: links[0], Certificate: certificate}, {Link: links[1], Certificate: certificate}}...)
 			n.ledger.ReleaseStream(roletest.Sender)
 			n.flush()
 			n.requireLocks(links...)
