@@ -42,6 +42,7 @@ type senderLimits struct {
 
 // StartTerm gives a new relay what its predecessor has used or forfeited.
 func (v *Voter) StartTerm() {
+	v.handoverEnd = v.state.member.Now.Time.Latest.Add(v.state.member.GetHandoverTime())
 	for sender := range v.limits {
 		limits := &v.limits[sender]
 		limits.claimedUntil, limits.restampDebt, limits.rivalRate = 0, 0, ratelimit.Bucket{}
@@ -66,6 +67,10 @@ func (v *Voter) admitsProposer(pending *pendingVote, stream *stream, height uint
 		// The last block of a replaced relay can arrive late. It has links of other senders too, which are in order of sender.
 		if links := block.Proposed; pending.isOfEarlierTerm || len(links) > 0 && links[0].Ready.Sender != links[len(links)-1].Ready.Sender {
 			return false
+		}
+		if block.Round <= v.handoverEnd {
+			// The sender may have sent it before it entered the term, and then waits for the new relay.
+			return true
 		}
 		remainingTime := time.Duration(block.Round.Add(member.Roster.ComputeVotingTime()) - member.Now.Time.Earliest)
 		v.limits[proposer].claimedHeight, v.limits[proposer].claimedUntil = height, member.Now.Counter+remainingTime

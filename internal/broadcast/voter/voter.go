@@ -32,6 +32,8 @@ type Voter struct {
 	// pending are the votes that wait for a sync, a sample or their round, oldest first.
 	pending  []*pendingVote
 	deadline time.Duration
+	// A sender excludes the relay only with a block of a round after handoverEnd.
+	handoverEnd evidence.Time
 	// needsSample is the result of TakeSampleRequest.
 	needsSample bool
 	// chain is scratch space.
