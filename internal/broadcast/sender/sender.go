@@ -48,6 +48,8 @@ type proposal struct {
 	// wasProposed is true once a block has had a link of subject. blockCount counts the relay's blocks since that or the last witnesses.
 	wasProposed bool
 	blockCount  int
+	// wasForwarded is true once subject has ended the entries for a single witness.
+	wasForwarded bool
 	// wasLocked is true once subject has had a link with an echo certificate.
 	wasLocked bool
 	// isConfirmed is true while the delivery of subject waits only for the order across senders.
@@ -212,6 +214,7 @@ func (s *Sender) HandleLocked(link *evidence.Link, relay int) {
 		s.recordStep(pending)
 		s.submitter.recordEcho(relay)
 	}
+	s.submitter.forwardEntries()
 }
 
 // HandleConfirmed follows the confirmation of a link of this member. Any but a proposal ends the incarnation: an orphan's,

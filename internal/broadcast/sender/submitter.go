@@ -113,13 +113,24 @@ func (s *submitter) sendSubmission(submit wire.Submit) {
 		s.ports.Relay.HandleSubmit(s.member.Self, new(submit))
 	case s.relay != local.NoMember:
 		s.member.Send(s.relay, new(submit))
-		if unlocked := s.listUnlocked(); len(submit.Entries) > 0 && len(unlocked) > 0 && s.isWitnessed() {
-			peers := s.witnesses
-			if len(peers) == 0 {
-				peers = s.drawWitnesses(1)
-			}
-			s.sendToWitnesses(peers[:min(1, len(peers))], listOldestEntries(unlocked))
+		if len(submit.Entries) > 0 {
+			s.forwardEntries()
 		}
+	}
+}
+
+// forwardEntries gives one witness the oldest entries that are not locked, unless one has had them all.
+func (s *submitter) forwardEntries() {
+	unlocked := s.listUnlocked()
+	if len(unlocked) == 0 || !s.isWitnessed() {
+		return
+	}
+	entries, peers := listOldestEntries(unlocked), s.witnesses
+	if last := unlocked[len(entries)-1]; !last.wasForwarded {
+		if last.wasForwarded = true; len(peers) == 0 {
+			peers = s.drawWitnesses(1)
+		}
+		s.sendToWitnesses(peers[:min(1, len(peers))], entries)
 	}
 }
 
