@@ -41,6 +41,8 @@ These are the p99 of the second to fourth second, with a usual one of 27:
 | **Keep it until three blocks have omitted its entry. Then try six others, and those in turn.** | 68 | 58 | 444 |
 
 The earlier attempt to keep witnesses lapsed once nothing was late. Now an overdue entry resumes it for five block lifetimes. In the last column, the busiest sender needs more than one witness's rate.
+Other batch sizes, fewer candidates, and waiting for the delivery gave 149 to 980 there, without a trend. With message delays of up to 8, the first column is 1,379, and 1,290 to 1,595 with other sizes of a forward.
+So on busy hosts this attack can still cause refusals.
 
 **No rule for complaints can remove such a relay.** In one run a faulty relay ignores the direct submissions of 20 honest members. In another, 20 liars send an honest relay nothing, and act like those victims.
 The other 21 see the same in both. An acknowledgment in the victims' votes does not help, since the relay has a quorum without them. So the victims need a path around the relay, which costs at least a hop and a detection.

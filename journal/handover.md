@@ -35,6 +35,9 @@ The faulty senders are too few to have an honest relay blamed. A new relay gets 
 
 **A voter sends a proposer the same locks once in a handover time,** and none for a fresh link of a member that may not propose one.
 
+**A sender's own block from before the end of a handover does not exclude the relay.** In a stall, a sender began to relay for itself just before the change, and then returned to the new relay.
+Its block reached some voters in the new term, so they rejected that relay's items for 1.5 s, and the witnesses excused it. Two senders waited 3 and 4.5 s, with refusals.
+
 The price of the liars' blocks now follows the real cycle, also for the previous and the next relay: see [the budgets](../docs/dissemination.md#budgets-for-peers).
 
 ## Options
@@ -55,7 +58,27 @@ The price of the liars' blocks now follows the real cycle, also for the previous
 - **The relay can wait a finishing timeout for any self-certified lock.** Between continents the members were then not live for 10 s of 20. The wait is at most a sixteenth of the maximal lag.
 - **The handover can last four relay timeouts.** On a starved host that was 26 s without finishers. It is at most a quarter of the maximal lag.
 
+## Result
+
+Runs of 10 s with the data in memory, on a machine with a load of 40 to 110 from other work, where `steady` had a p99 of 58 and 189. No comparison in turn was possible.
+
+| Behavior | p99 before, on a quiet machine | p99 afterwards |
+| --- | --- | --- |
+| `alternate-stamps` | 1,031, 1,674 | 138 (6 s), 491, and 750 with 91 refusals |
+| `repeat-echoes` | 426, 697, 2,438 | 273 (8 s), 380, 622, and 1,934 with 104 refusals |
+| `unconfirmed-links` | 281, 410, 549 | 140 |
+| `abandon-locks` | 286, 567 | 135 |
+| `withhold-confirmations` | 179, 551, 739 | 111 (6 s), 158 |
+| `empty-certificates` | | 270 to 3,675 (5 to 10 s); three of seven runs had refusals |
+
+All but the last three runs of `empty-certificates` precede the rule for a sender's late block. One of those three had refusals.
+
 ## What remains
+
+The target of twice the usual p99 is missed.
+
+In that run, one sender's retries failed five times at 23 voters that lacked its lock although the relay attached it. Why is not known. That used up its budget, and it relayed for itself for 10 s.
+It shares that rate with the liars, and got one block in 500. Returning as soon as the relay certifies one of its links is untried.
 
 The strongest liar sends timely certificates of nothing, so only the senders notice it: 150 to 250 for each faulty term, and the liars win a third of the draws.
 One such term delays more than 1% of the bulletins of 10 s. Faulty senders can also use their legal rate, which no rule on certificates affects.
