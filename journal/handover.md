@@ -62,23 +62,24 @@ The price of the liars' blocks now follows the real cycle, also for the previous
 
 Runs of 10 s with the data in memory, on a machine with a load of 40 to 110 from other work, where `steady` had a p99 of 58 and 189. No comparison in turn was possible.
 
-| Behavior | p99 before, on a quiet machine | p99 afterwards |
-| --- | --- | --- |
-| `alternate-stamps` | 1,031, 1,674 | 138 (6 s), 491, and 750 with 91 refusals |
-| `repeat-echoes` | 426, 697, 2,438 | 273 (8 s), 380, 622, and 1,934 with 104 refusals |
-| `unconfirmed-links` | 281, 410, 549 | 140 |
-| `abandon-locks` | 286, 567 | 135 |
-| `withhold-confirmations` | 179, 551, 739 | 111 (6 s), 158 |
-| `empty-certificates` | | 270 to 3,675 (5 to 10 s); three of seven runs had refusals |
+| Behavior | p99 before, on a quiet machine | With most rules | With all |
+| --- | --- | --- | --- |
+| `alternate-stamps` | 1,031, 1,674 | 138 (6 s), 491, and 750 with 91 refusals | 1,591 |
+| `repeat-echoes` | 426, 697, 2,438 | 273 (8 s), 356 (6 s), 380, 622, and 1,934 with 104 refusals | 510 |
+| `unconfirmed-links` | 281, 410, 549 | 140 | |
+| `abandon-locks` | 286, 567 | 135 | |
+| `withhold-confirmations` | 179, 551, 739 | 111 (6 s), 158 | |
+| `empty-certificates`, 5 to 10 s | | From 270. Four of eight runs had refusals, one of 39%. | 187, 1,994 |
 
-All but the last three runs of `empty-certificates` precede the rule for a sender's late block. One of those three had refusals.
+The last column adds the rule for a sender's late block, and a correction: the handover had deferred only the first link of a hidden round. Its four runs had no refusal.
+The slow runs had 4 to 7 changes of relay and a busy host. On this machine, `alternate-stamps` refused 74% in one run of 5 s before these rules.
 
 ## What remains
 
 The target of twice the usual p99 is missed.
 
-In that run, one sender's retries failed five times at 23 voters that lacked its lock although the relay attached it. Why is not known. That used up its budget, and it relayed for itself for 10 s.
-It shares that rate with the liars, and got one block in 500. Returning as soon as the relay certifies one of its links is untried.
+A sender that begins to relay for itself stays with that for 10 s, even under an honest relay. It shares that rate with the liars, got one block in 500, and refused bulletins.
+Returning as soon as the relay certifies one of its links is untried.
 
 The strongest liar sends timely certificates of nothing, so only the senders notice it: 150 to 250 for each faulty term, and the liars win a third of the draws.
 One such term delays more than 1% of the bulletins of 10 s. Faulty senders can also use their legal rate, which no rule on certificates affects.
