@@ -187,7 +187,13 @@ func (m *Member) Tick(now time.Duration, view *View) (isBusy bool) {
 			m.broadcastMessage(encodeRequest(statement))
 		}
 	}
-	return m.witness.decideRequests(view, m.signStatement) || m.collection != nil || isAttesting
+	return m.DecideRequests(view) || m.collection != nil || isAttesting
+}
+
+// DecideRequests is the part of Tick that signs checkpoints, and reports whether any still waits.
+// view may be older than that of the last Tick.
+func (m *Member) DecideRequests(view *View) (hasPending bool) {
+	return m.witness.decideRequests(view, m.signStatement)
 }
 
 func (m *Member) scheduleCollection(now time.Duration, view *View) {

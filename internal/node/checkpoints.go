@@ -27,6 +27,8 @@ type checkpointDriver struct {
 	log       *checkpoint.Log
 	pastHeads *checkpoint.PastHeads
 	signal    chan struct{}
+	// unsampledViews has no buffer, and takes a view to runSignatures if that is idle.
+	unsampledViews chan checkpoint.View
 	// isHistoryLarge is the IsLarge of the last survey.
 	isHistoryLarge atomic.Bool
 	// isLogChecked is false while the logs may have a postdated checkpoint.
@@ -55,6 +57,7 @@ func newCheckpointDriver(node *Node, signer evidence.Signer) *checkpointDriver {
 	}
 	created := &checkpointDriver{
 		node: node, log: log, pastHeads: checkpoint.NewPastHeads(node.roster), signal: make(chan struct{}, 1), member: member,
+		unsampledViews: make(chan checkpoint.View),
 	}
 	created.attestations.Collect = created.collectAttestation
 	return created
@@ -101,16 +104,29 @@ func (d *checkpointDriver) readView() *checkpoint.View {
 	if !hasTime {
 		return nil
 	}
-	view := &checkpoint.View{
+	return &checkpoint.View{
 		Delivered: delivered.Lengths, Digests: delivered.Digests, PastHeads: d.pastHeads, Time: now, ListLockedHeights: d.listLockedHeights,
+		MayBeStale: true,
 	}
-	d.mutex.Lock()
-	view.MayBeStale = !d.member.HasRequest()
-	d.mutex.Unlock()
-	if readAt := d.node.counter.Read(); !view.MayBeStale {
-		view.Time.Latest = max(now.Latest, d.node.timekeeper.QuerySource()(readAt))
+}
+
+// runSignatures widens views to a new sample, and signs checkpoints with them. So the ticks, and the attestations, wait for no source.
+func (d *checkpointDriver) runSignatures(ctx context.Context) {
+	for {
+		view, ok := wait.ForValue(ctx, d.unsampledViews)
+		if !ok {
+			return
+		}
+		getLatest := d.node.timekeeper.QuerySource()
+		d.applyInput(func(member *checkpoint.Member, now time.Duration) {
+			// PastHeads has gained the deliveries during the query, so Latest must be after those.
+			if current, hasTime := d.node.timekeeper.GetInterval(); hasTime {
+				view.Time.Latest, view.MayBeStale = max(current.Latest, getLatest(now)), false
+				member.DecideRequests(&view)
+			}
+		})
+		wait.SendSignal(d.signal)
 	}
-	return view
 }
 
 func (d *checkpointDriver) listLockedHeights(lockedBy evidence.Time) (heights []uint64) {
@@ -150,6 +166,12 @@ func (d *checkpointDriver) runTicks(ctx context.Context) {
 			member.SetDelivered(delivered)
 			if member.SetHistoryBytes(historyBytes); member.Tick(now, view) {
 				wait.SendSignal(d.signal)
+			}
+			if view != nil && member.HasRequest() {
+				select {
+				case d.unsampledViews <- *view:
+				default:
+				}
 			}
 			if d.unstored != nil && checkpoint.IsCovered(d.unstored, delivered) {
 				unstored, d.unstored = d.unstored, nil

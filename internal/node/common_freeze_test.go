@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/hillcrest-clearing/quorate/internal/checkpoint"
 	"github.com/hillcrest-clearing/quorate/internal/config"
 	"github.com/hillcrest-clearing/quorate/internal/ntpserver"
 )
@@ -39,5 +40,30 @@ func TestCommonFreezeGivesNoEarlyCheckpoint(t *testing.T) {
 	defer cancel()
 	if after, err := c.hosts[0].CollectCheckpoint(ctx); err == nil && after.Latest < before.Earliest.Add(freezeLength) {
 		t.Errorf("checkpoint ends at %s, expected a refusal or an end %s after %s", after.Latest, freezeLength, before.Earliest)
+	}
+}
+
+// The ticks also drive the attestations, which need no sample. The demanded time keeps the request waiting.
+func TestTickTakesNoSampleWhileACheckpointWaits(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 4)
+	for _, host := range c.hosts {
+		c.startNode(host)
+	}
+	c.waitUntilReady(c.hosts[0])
+	driver, earliest := c.hosts[0].checkpoints, c.getTimeAfter(time.Hour)
+	var view *checkpoint.View
+	c.waitUntil("a view while a request waits", func() (hasRequest bool) {
+		driver.applyInput(func(member *checkpoint.Member, _ time.Duration) {
+			member.Demand(earliest)
+			hasRequest = member.HasRequest()
+		})
+		if hasRequest {
+			view = driver.readView()
+		}
+		return hasRequest && view != nil
+	})
+	if !view.MayBeStale {
+		t.Error("the tick's view covers a sample, expected it to wait for none")
 	}
 }

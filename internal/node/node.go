@@ -168,9 +168,15 @@ func openNode(service *Service, settings *config.Node) (_ *Node, err error) {
 }
 
 func (n *Node) openTimekeeper(settings *config.Node) (*timekeeper.Keeper, error) {
-	source, err := timesource.Open(settings.GetSourceSettings(), n.counter)
-	if err != nil {
-		return nil, err
+	sources := make([]timesource.Source, 1+timekeeper.OverlappingSourceCount)
+	if settings.GetSourceSettings().IsOnHost() {
+		sources = sources[:1]
+	}
+	for index := range sources {
+		var err error
+		if sources[index], err = timesource.Open(settings.GetSourceSettings(), n.counter); err != nil {
+			return nil, err
+		}
 	}
 	readHostClock, err := timesource.OpenHostClock(settings.HostClockDevice)
 	if err != nil {
@@ -188,7 +194,7 @@ func (n *Node) openTimekeeper(settings *config.Node) (*timekeeper.Keeper, error)
 		Self:          n.self,
 		Signer:        settings.NodeKey,
 		Counter:       n.counter,
-		Source:        source,
+		Source:        sources[0],
 		PollInterval:  settings.TimePollInterval,
 		MaxRoundAge:   settings.MaxRoundAge,
 		MaxDriftPPM:   settings.MaxDriftPPM,
@@ -203,8 +209,9 @@ func (n *Node) openTimekeeper(settings *config.Node) (*timekeeper.Keeper, error)
 		PinLog:        n.pinLogs[n.roster.Epoch],
 		Logger:        n.logger,
 
-		IsSourceOnHost: settings.GetSourceSettings().IsOnHost(),
-		StatePath:      filepath.Join(settings.DataDirectory, timekeeper.StateFileName),
+		OverlappingSources: sources[1:],
+		IsSourceOnHost:     settings.GetSourceSettings().IsOnHost(),
+		StatePath:          filepath.Join(settings.DataDirectory, timekeeper.StateFileName),
 	}), nil
 }
 
@@ -227,7 +234,7 @@ func (n *Node) run(ctx context.Context) error {
 		group.Go(func() error { return n.timekeeper.Run(ctx) })
 		tasks = append(tasks, n.reportServiceState, n.runEngines, n.driver.runTimer, n.driver.runVerdicts, n.driver.runSampleRequests,
 			n.publisher.RunBatching, n.supplier.serveFetches, n.repairs.Run, n.tree.runTimer,
-			n.checkpoints.runTicks, n.runRetention, n.runReleaseReviews,
+			n.checkpoints.runTicks, n.checkpoints.runSignatures, n.runRetention, n.runReleaseReviews,
 			n.runFileChecks, n.runScrubs, n.closer.runTicks, n.queries.supplier.serveFetches, n.backfiller.runTasks,
 			n.conflicts.runQueries, n.conflicts.supplier.serveFetches,
 			n.equivocations.runGossip, n.runAddressQueries, n.successors.completeSurvey)

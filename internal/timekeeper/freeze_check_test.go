@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -138,6 +139,7 @@ func startMachinesWithPollInterval(t *testing.T, memberCount int, pollInterval t
 	for self := range machines {
 		member, config := new(machine), newTestConfig(t, roster, self, nil)
 		config.Counter, config.Source, config.PollInterval = member, member, pollInterval
+		config.OverlappingSources = slices.Repeat([]timesource.Source{member}, OverlappingSourceCount)
 		config.ReadHostClock = func() (now evidence.Time, _ error) {
 			member.updateState(func() {
 				if member.hasHostClock {

@@ -21,7 +21,8 @@ import (
 	"github.com/hillcrest-clearing/quorate/internal/wait"
 )
 
-// Config is the input of New. All fields but SendSerially, Broadcast, ReadHostClock and those of the stored state are required.
+// Config is the input of New. All fields but OverlappingSources, SendSerially, Broadcast, ReadHostClock
+// and those of the stored state are required.
 type Config struct {
 	Roster                    *evidence.Roster
 	Self                      int
@@ -30,6 +31,8 @@ type Config struct {
 	Source                    timesource.Source
 	PollInterval, MaxRoundAge time.Duration
 	MaxDriftPPM               float64
+	// OverlappingSources are further clients of the server of Source, for queries while another is in flight.
+	OverlappingSources []timesource.Source
 	// IsSourceOnHost is true if Source is known to freeze together with this machine.
 	IsSourceOnHost bool
 	// Send, Broadcast and GetTimeFloor may be called with the keeper's mutex held, and must not block. Send is called concurrently.
@@ -119,7 +122,7 @@ func New(config Config) *Keeper {
 		PollInterval: config.PollInterval, MaxRoundAge: config.MaxRoundAge, Drift: clock.NewDrift(config.MaxDriftPPM),
 	}, keeper.timerDeadline)
 	keeper.checker.replies, keeper.checker.hasReplies = map[int]evidence.Interval{}, make(chan struct{}, 1)
-	keeper.requests.signal = make(chan struct{}, 1)
+	keeper.requests.signal, keeper.requests.overlapSignal = make(chan struct{}, 1), make(chan struct{})
 	keeper.requests.newest.Store(&numberedSample{replaced: make(chan struct{})})
 	keeper.checker.sample = newPeerSample(config.Roster.GetMemberCount(), config.Self, config.Roster.GetFaultBound())
 	keeper.peerTimes.aheadAt = make([]time.Duration, config.Roster.GetMemberCount())
@@ -136,6 +139,9 @@ func (k *Keeper) Run(ctx context.Context) error {
 	var group sync.WaitGroup
 	defer group.Wait()
 	group.Go(func() { k.pollSource(ctx) })
+	for _, source := range k.config.OverlappingSources {
+		group.Go(func() { k.runOverlappingQueries(ctx, source) })
+	}
 	group.Go(func() { k.archiveRounds(ctx) })
 	group.Go(func() { k.storeStateChanges(ctx) })
 	group.Go(k.buildKeyTables)

@@ -23,7 +23,8 @@ func (k *Keeper) pollSource(ctx context.Context) {
 		if ctx.Err() != nil {
 			return
 		}
-		startedAt, queryNumber := k.config.Counter.Read(), k.requests.startQuery()
+		startedAt := k.config.Counter.Read()
+		queryNumber := k.requests.startQuery(startedAt)
 		if !isDue && k.config.Roster.GetFaultBound() > 0 {
 			k.runOptionalQuery(ctx, startedAt, queryNumber)
 			continue
@@ -60,7 +61,7 @@ func (k *Keeper) pollSource(ctx context.Context) {
 // runOptionalQuery answers the requests of a member with f > 0. Only a kiss-of-death affects the polls.
 func (k *Keeper) runOptionalQuery(ctx context.Context, startedAt time.Duration, queryNumber uint64) {
 	k.requests.budget.Charge(startedAt, demandCost)
-	k.requests.hasQueriedSincePoll = true
+	k.requests.hasQueriedSincePoll.Store(true)
 	sample, isStalled, err := k.querySource(ctx, max(sampleTimeout, 2*time.Duration(k.requests.pollDuration.Load())))
 	if errors.Is(err, timesource.ErrRateLimited) || errors.Is(err, timesource.ErrDenied) {
 		k.recordPoll(sample, err, startedAt, false)

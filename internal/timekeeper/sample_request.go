@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -41,21 +42,29 @@ var errNoSample = fmt.Errorf("%w: time_source does not answer, so a freeze of th
 type sampleRequests struct {
 	// signal asks pollSource for a query between the polls.
 	signal chan struct{}
-	// queryCount is the number of queries that have begun.
-	queryCount atomic.Uint64
-	newest     atomic.Pointer[numberedSample]
+	// overlapSignal has no buffer, and asks an idle runOverlappingQueries for a query.
+	overlapSignal chan struct{}
+	// queryCount is the number of queries that have begun, the last at about the counter value queryStartedAt.
+	queryCount     atomic.Uint64
+	queryStartedAt atomic.Int64
+	// overlapEndsAt is the counter value from which no query may overlap the last one of pollSource.
+	overlapEndsAt atomic.Int64
+	// newest is the result with the greatest number. It is written under resultMutex.
+	newest      atomic.Pointer[numberedSample]
+	resultMutex sync.Mutex
 	// isSourceResponsive is true if the last poll gave a sample or was the first to time out, and the server does not limit the rate.
 	isSourceResponsive atomic.Bool
 	// pollDuration is the greater of the last two polls that gave a sample. A freeze can shorten one.
 	pollDuration atomic.Int64
 	// suspendedUntil is the counter value at which the backoff ends.
 	suspendedUntil atomic.Int64
+	// hasQueriedSincePoll and lostPollCount start anew with each answered poll.
+	hasQueriedSincePoll atomic.Bool
 
-	// Only pollSource uses the fields below. hasQueriedSincePoll and lostPollCount start anew with each answered poll.
-	budget              ratelimit.Bucket
-	hasQueriedSincePoll bool
-	lostPollCount       int
-	backoff             time.Duration
+	// Only pollSource uses the fields below.
+	budget        ratelimit.Bucket
+	lostPollCount int
+	backoff       time.Duration
 	// banHold is the suspension for the last ban, or 0. It lasts until the counter value banHoldEndsAt.
 	banHold, banHoldEndsAt time.Duration
 	lossDebt, answerCount  int
@@ -79,8 +88,13 @@ type sampleRequest struct {
 	queryCount  uint64
 }
 
-// startQuery returns the number of a query that answers all requests so far.
-func (r *sampleRequests) startQuery() uint64 {
+// startQuery returns the number of a query that begins at the counter value now, and answers all requests so far.
+func (r *sampleRequests) startQuery(now time.Duration) uint64 {
+	r.queryStartedAt.Store(int64(now))
+	// A rate limit may be the cause of a loss or an overdue answer. Overlapping queries would then cause a backoff.
+	if r.lossDebt == 0 && r.lostPollCount == 0 {
+		r.overlapEndsAt.Store(int64(now) + r.pollDuration.Load())
+	}
 	select {
 	case <-r.signal:
 	default:
@@ -88,9 +102,14 @@ func (r *sampleRequests) startQuery() uint64 {
 	return r.queryCount.Add(1)
 }
 
-// publishSample gives the waiting callers the result of a query.
+// publishSample gives the waiting callers the result of a query, unless they have that of a later one.
 func (k *Keeper) publishSample(sample clock.Sample, err error, queryNumber uint64) {
+	k.requests.resultMutex.Lock()
+	defer k.requests.resultMutex.Unlock()
 	previous, now := k.requests.newest.Load(), k.config.Counter.Read()
+	if previous.queryNumber > queryNumber {
+		return
+	}
 	result := &numberedSample{Sample: sample, queryNumber: queryNumber, isLost: err != nil, replaced: make(chan struct{})}
 	if own, hasTime := k.GetInterval(); result.isLost || !hasTime {
 		result.aheadSince = previous.aheadSince
@@ -126,9 +145,10 @@ func (k *Keeper) detectBan(err error) {
 	case errors.Is(err, context.DeadlineExceeded):
 		r.lostPollCount++
 	default:
-		r.hasQueriedSincePoll, r.lostPollCount = false, 0
+		r.hasQueriedSincePoll.Store(false)
+		r.lostPollCount = 0
 	}
-	if !r.hasQueriedSincePoll || r.lostPollCount < banPollCount {
+	if !r.hasQueriedSincePoll.Load() || r.lostPollCount < banPollCount {
 		return
 	}
 	now := k.config.Counter.Read()
@@ -212,7 +232,9 @@ func (k *Keeper) waitForAnswer(request sampleRequest, timeout time.Duration) (*n
 				remaining = timeout
 			}
 		case <-steps.C:
-			remaining -= sampleTimeoutStep
+			if remaining -= sampleTimeoutStep; hasFaultBound {
+				k.startOverlappingQuery(request)
+			}
 		}
 	}
 }

@@ -156,7 +156,7 @@ func TestBanThatRecursAtOnceEndsTheQueriesOnDemand(t *testing.T) {
 		keeper.requests.isSourceResponsive.Store(true)
 		for range 2 {
 			keeper.detectBan(nil)
-			keeper.requests.hasQueriedSincePoll = true
+			keeper.requests.hasQueriedSincePoll.Store(true)
 			keeper.detectBan(timesource.ErrDenied)
 			member.counterJump += banHoldTime + delay
 		}
