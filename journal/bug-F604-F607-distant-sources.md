@@ -9,7 +9,7 @@ Times of sources are round trips. Each cell is a median of one or two runs of 8 
 | F604 | `/v1/time`, the same | 2 ms, from its journal | 189 ms | 125 ms |
 | F605 | Publish, one member killed and one source 400 ms away | 9 ms | 2.4 and 6.9 s, with a 504, and unready members | 1.4 s, no refusal |
 | F606 | Longest publish, one member killed and one source with 10% loss | 71 ms | 871 ms | Unchanged |
-| F607 | Attestation beside exports with `prove_complete`, all sources 300 ms away | 640 ms | 1.8 s, and a quarter refused | 640 ms, no refusal |
+| F607 | Attestation beside exports with `prove_complete`, all sources 300 ms away | 640 ms | 1.8 s, and 11 to 26% refused | 640 ms, no refusal |
 
 **Cause of F604 and F605.** A loaded publish takes three cycles: the block in flight, its echo and its confirmation. Each waited for a query that began after its block.
 Only one query was in flight, and the polls and checks started the next just when the last had released the votes. So each cycle took two round trips.
