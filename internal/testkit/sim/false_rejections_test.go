@@ -1,22 +1,29 @@
 package sim
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
 
+	"github.com/hillcrest-clearing/quorate/internal/testkit/knownbug"
 	"github.com/hillcrest-clearing/quorate/internal/wire"
 )
 
 // rejectSender makes the faulty hosts reject the items of victim and accept all others, and delays the votes of slowVoters.
 func (s *simulation) rejectSender(faulty []*host, victim *host, slowVoters []*host, delay time.Duration) {
+	s.rejectItems(faulty, func(block *wire.Block, index int) bool { return block.GetSender(index) == victim.member }, slowVoters, delay)
+}
+
+// rejectItems is rejectSender for the items for which isRejected holds.
+func (s *simulation) rejectItems(faulty []*host, isRejected func(*wire.Block, int) bool, slowVoters []*host, delay time.Duration) {
 	corruptHosts(faulty, indexSet{}, behaviors{})
 	s.dropsMessage = func(from *host, to int, message wire.Message) bool {
 		if block, isBlock := message.(*wire.Block); isBlock && slices.Contains(faulty, s.hosts[to]) {
 			vote := s.adversary.buildFalseVote(to)
 			vote.Interval = from.process.readNow().Time
 			for index := range block.CountItems() {
-				if block.GetSender(index) == victim.member {
+				if isRejected(block, index) {
 					vote.Reject(index)
 				}
 			}
@@ -52,4 +59,44 @@ func TestFalseRejectionsAndASlowVoterStarveNoSender(t *testing.T) {
 			}
 		})
 	}
+}
+
+// One honest voter gets every fourth block after the next, as from a faulty forwarder, and the faulty members reject all confirmations.
+func TestSwappedBlocksAndFalseRejectionsDelayNoSender(t *testing.T) {
+	t.Parallel()
+	const swapInterval, publishInterval, deliveryCount, maxFactor = 4, 5 * time.Millisecond, 20, 2
+	s := startSimulationWithLifetime(13, referenceLifetime)
+	honest, faulty := s.listNextRelays(len(s.hosts) - s.roster.GetFaultBound())
+	s.rejectItems(faulty, func(block *wire.Block, index int) bool { return index >= len(block.Proposed) }, nil, 0)
+	other, sender, leaf := honest[len(honest)-3], honest[len(honest)-2], honest[len(honest)-1]
+	s.scheduleRepeatedly(publishInterval, func() bool {
+		other.publish([]byte("halt"))
+		return true
+	})
+	measureLongestDelivery := func() (longest time.Duration) {
+		for range deliveryCount {
+			longest = max(longest, s.measureDelivery(t, sender, 4))
+		}
+		return longest
+	}
+	usual, dropsMessage, blockCount := measureLongestDelivery(), s.dropsMessage, 0
+	var sendHeld func()
+	s.dropsMessage = func(from *host, to int, message wire.Message) bool {
+		if message.GetKind() != wire.KindBlock || to != leaf.member || from != s.getRelayHost() {
+			return dropsMessage(from, to, message)
+		}
+		send := func() { s.transmitMessage(from, to, func(p *process) { p.receiveMessage(from.member, message) }) }
+		if blockCount++; blockCount%swapInterval == 0 {
+			sendHeld = send
+		} else if send(); sendHeld != nil {
+			sendHeld()
+			sendHeld = nil
+		}
+		return true
+	}
+	var violation error
+	if longest := measureLongestDelivery(); longest > maxFactor*usual {
+		violation = fmt.Errorf("the longest delivery takes %s, expected at most %d times the %s without swaps", longest, maxFactor, usual)
+	}
+	knownbug.ExpectFailure(t, "F613", violation)
 }

@@ -22,6 +22,7 @@ var actionKinds = map[string][]wire.Kind{
 	"withhold-certificates":  {wire.KindBlock, wire.KindCertificate},
 	"late-stall":             {wire.KindVote},
 	"marginal-relay":         {wire.KindSubmit},
+	"hold-bulk":              {wire.KindSubmit},
 	"frame-relays":           {wire.KindComplaint},
 	"withhold-tickets":       {wire.KindTerm},
 	"split-tickets":          {wire.KindTerm},

@@ -56,6 +56,9 @@ var behaviors = map[string][]tactic{
 	"few-witnesses":   {obstructFailover, serveThroughFewWitnesses},
 	"starve-victims":  {frameRelays, rejectVictims, serveThroughWitnesses, falsifyProbeReplies},
 
+	"hold-bulk":   {frameRelays, rejectConfirmations, swapBlocks, holdBulkBatches},
+	"fill-blocks": {frameRelays, rejectConfirmations, swapBlocks, fillBlocks},
+
 	"drop-forwards":  {keepTree, dropEnvelopes},
 	"delay-forwards": {keepTree, delayEnvelopes},
 	"starve-leaves":  {keepTree, starveLeaves},

@@ -27,7 +27,7 @@ func TestEachBehaviorIsInMixedOrListedAsOmitted(t *testing.T) {
 	omitted = append(omitted, "repeat-echoes", "alternate-stamps", "false-rounds", "replay-entries", "false-latest")
 	omitted = append(omitted, "reject-victims", "serve-witnesses", "starve-victims", "imitate-pauses")
 	omitted = append(omitted, "false-offers", "late-offers", "false-comparisons", "busy-locks", "large-locks")
-	omitted = append(omitted, "few-witnesses", "empty-certificates")
+	omitted = append(omitted, "few-witnesses", "empty-certificates", "hold-bulk", "fill-blocks")
 	omitted = append(omitted, "false-losses", "oversized-losses", "replay-losses")
 	actual := slices.Sorted(slices.Values(append(omitted, mixedOrder...)))
 	if expected := slices.Sorted(maps.Keys(behaviors)); !slices.Equal(actual, expected) {

@@ -168,10 +168,12 @@ func isLowerTicket(ticket, other *wire.Ticket) bool {
 }
 
 // isRelay reports whether the member holds the current term, as far as it knows.
-func (d *draws) isRelay() bool {
+func (d *draws) isRelay() bool { return d.findRelay() == d.self }
+
+func (d *draws) findRelay() int {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	return d.findRelayLocked() == d.self
+	return d.findRelayLocked()
 }
 
 func (d *draws) getTerm() uint64 {

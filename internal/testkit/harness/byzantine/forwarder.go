@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"math/rand/v2"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -102,6 +103,32 @@ func dropEnvelopesRarely(m *member) {
 	const dropOdds = 100
 	filterForwarded(m, func(peer int, _ *dissemination.Envelope, _ []byte) bool {
 		return !slices.Contains(m.honest, peer) || rand.IntN(dropOdds) > 0
+	})
+}
+
+// swapBlocks forwards one in ten of an honest relay's blocks to an honest leaf only after the next. The leaf
+// then lacks the locks that the later block confirms, and rejects those items.
+func swapBlocks(m *member) {
+	const swapOdds = 10
+	var mutex sync.Mutex
+	heldByLeaf := map[int][]byte{}
+	filterForwarded(m, func(peer int, envelope *dissemination.Envelope, data []byte) bool {
+		if wire.Kind(envelope.Message[0]) != wire.KindBlock || !slices.Contains(m.honest, peer) || !slices.Contains(m.honest, envelope.Root) {
+			return true
+		}
+		mutex.Lock()
+		defer mutex.Unlock()
+		switch held := heldByLeaf[peer]; {
+		case held != nil:
+			delete(heldByLeaf, peer)
+			m.transmit(peer, data)
+			m.transmit(peer, held)
+		case rand.IntN(swapOdds) == 0:
+			heldByLeaf[peer] = data
+		default:
+			return true
+		}
+		return false
 	})
 }
 

@@ -10,9 +10,18 @@ import (
 	"github.com/hillcrest-clearing/quorate/internal/wire"
 )
 
-// rejectVictims votes as soon as a block arrives, so that a quorum has voted once half of the honest members have. It rejects
-// the victims' items in the blocks of honest members, so each of those needs the vote of every honest member.
 func rejectVictims(m *member) {
+	rejectAtOnce(m, func(block *wire.Block, index int) bool { return slices.Contains(m.victims, block.GetSender(index)) })
+}
+
+// rejectConfirmations accepts only fresh links, so the next block leaves before the slowest honest member has this one.
+func rejectConfirmations(m *member) {
+	rejectAtOnce(m, func(block *wire.Block, index int) bool { return index >= len(block.Proposed) })
+}
+
+// rejectAtOnce votes as soon as an honest member's block arrives, so that a quorum has voted once half of the
+// honest members have. It rejects the items for which isRejected holds, so each of those needs the vote of every honest member.
+func rejectAtOnce(m *member, isRejected func(block *wire.Block, index int) bool) {
 	m.outgoing = append(m.outgoing, dropKinds(m.honest, wire.KindVote))
 	observeBlocks(m, func(block *wire.Block) {
 		if !slices.Contains(m.honest, block.Header.Relay) {
@@ -20,7 +29,7 @@ func rejectVictims(m *member) {
 		}
 		vote := evidence.Vote{Voter: m.self, Interval: m.getInterval()}
 		for index := range block.CountItems() {
-			if slices.Contains(m.victims, block.GetSender(index)) {
+			if isRejected(block, index) {
 				vote.Reject(index)
 			}
 		}
