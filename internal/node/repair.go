@@ -23,8 +23,9 @@ func (n *Node) newRepairLoop() *repair.Loop {
 		AskPeer: func(ctx context.Context, peer int, query []byte) []byte {
 			return n.queries.fetchAnswer(ctx, peer, kindPossessionQuery, query)
 		},
-		IsReachable: func(peer int) bool { return n.network.IsReachable(peer) },
-		HasEngine:   func() bool { return n.driver.state.Load().generation > 0 },
+		IsReachable:  func(peer int) bool { return n.network.IsReachable(peer) },
+		HasEngine:    func() bool { return n.driver.state.Load().generation > 0 },
+		HasLostVotes: func() bool { return !n.getVoterState().HasAllVotes() },
 		MayLowerHead: func(sender int, height uint64) (isAbove bool) {
 			n.driver.inspectEngine(func(engine *broadcast.Engine) { isAbove = engine.GetStreamStatus(sender).Head.Height > height })
 			return isAbove && !n.getVoterState().HasAllVotes()
@@ -124,7 +125,7 @@ func (n *Node) adoptArchive(ctx context.Context, state store.State) (store.State
 		}
 	}()
 	adoption, hasTried := n.newAdoption(n.history.ListParts()[n.roster.Epoch-1]), false
-	adoption.WaitsForAccess = adoption.WaitsForAccess || n.store.HasLaterArchiveFiles()
+	adoption.WaitsForAccess = adoption.WaitsForAccess || n.store.HasImportedFiles() || n.store.HasLaterArchiveFiles()
 	for lastMessage := ""; ; {
 		hasAdvanced, err := n.runAdoptionStep(ctx, adoption, !hasTried || lastMessage != "")
 		if err != nil && ctx.Err() == nil && err.Error() != lastMessage {

@@ -89,20 +89,20 @@ func (b *Bucket) sendRequest(
 	return nil
 }
 
-// listObjects returns the sizes of the objects whose paths start with prefix, by the rest of the path up to and including
+// listObjects returns the size and the time of the objects whose paths start with prefix, by the rest of the path up to and including
 // the next slash.
-func (b *Bucket) listObjects(prefix string) (map[string]int64, error) {
-	sizes := map[string]int64{}
+func (b *Bucket) listObjects(prefix string) (map[string]fileInfo, error) {
+	objects := map[string]fileInfo{}
 	err := b.sendRequest(context.Background(), requestTimeout, "list", prefix, func(ctx context.Context, key string) error {
 		for object := range b.client.ListObjectsIter(ctx, b.name, minio.ListObjectsOptions{Prefix: key, FetchOwner: new(false)}) {
 			if object.Err != nil {
 				return object.Err
 			}
-			sizes[strings.TrimPrefix(object.Key, key)] = object.Size
+			objects[strings.TrimPrefix(object.Key, key)] = fileInfo{size: object.Size, modifiedAt: object.LastModified}
 		}
 		return nil
 	})
-	return sizes, err
+	return objects, err
 }
 
 // readRange returns size bytes from offset, or fewer at the end of the object.
@@ -127,8 +127,8 @@ func (b *Bucket) readRange(path string, offset int64, size int) (data []byte, er
 		return err
 	})
 	if isMissing { // The library also reports a proxy's 404 as NoSuchKey.
-		sizes, listError := b.listObjects(path)
-		if _, exists := sizes[""]; listError == nil && !exists {
+		objects, listError := b.listObjects(path)
+		if _, exists := objects[""]; listError == nil && !exists {
 			return nil, &fs.PathError{Op: "read", Path: path, Err: fs.ErrNotExist}
 		}
 	}

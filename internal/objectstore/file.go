@@ -92,14 +92,15 @@ func (r temporaryReader) Read(destination []byte) (int, error) { return r.conten
 
 // fileInfo describes an object, or the common prefix of some.
 type fileInfo struct {
-	name string
-	size int64
-	mode fs.FileMode
+	name       string
+	size       int64
+	mode       fs.FileMode
+	modifiedAt time.Time
 }
 
-func (i fileInfo) Name() string      { return i.name }
-func (i fileInfo) Size() int64       { return i.size }
-func (i fileInfo) Mode() fs.FileMode { return i.mode }
-func (i fileInfo) IsDir() bool       { return i.mode.IsDir() }
-func (fileInfo) ModTime() time.Time  { return time.Time{} }
-func (fileInfo) Sys() any            { return nil }
+func (i fileInfo) Name() string       { return i.name }
+func (i fileInfo) Size() int64        { return i.size }
+func (i fileInfo) Mode() fs.FileMode  { return i.mode }
+func (i fileInfo) IsDir() bool        { return i.mode.IsDir() }
+func (i fileInfo) ModTime() time.Time { return i.modifiedAt }
+func (fileInfo) Sys() any             { return nil }

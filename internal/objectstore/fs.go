@@ -114,14 +114,14 @@ func (f *bucketFS) MkdirAll(path string, _ fs.FileMode) error {
 }
 
 func (f *bucketFS) List(path string) (names []string, _ error) {
-	sizes, err := f.bucket.listObjects(path + "/")
+	objects, err := f.bucket.listObjects(path + "/")
 	if err != nil {
 		return nil, err
-	} else if len(sizes) == 0 {
+	} else if len(objects) == 0 {
 		return nil, &fs.PathError{Op: "list", Path: path, Err: fs.ErrNotExist}
 	}
-	for name := range sizes {
-		_, isSuperseded := sizes[name+disk.SupersededSuffix]
+	for name := range objects {
+		_, isSuperseded := objects[name+disk.SupersededSuffix]
 		// Other programs mark a directory with an object that has its own name and a slash.
 		if !isSuperseded && !strings.HasSuffix(name, disk.SupersededSuffix) && name != directoryMarkerName && name != "" {
 			names = append(names, strings.TrimSuffix(name, "/"))
@@ -131,9 +131,9 @@ func (f *bucketFS) List(path string) (names []string, _ error) {
 }
 
 func (f *bucketFS) ListEmptySuperseded(path string) (names []string, _ error) {
-	sizes, err := f.bucket.listObjects(path + "/")
-	for name, size := range sizes {
-		if _, isSuperseded := sizes[name+disk.SupersededSuffix]; isSuperseded && size == 0 {
+	objects, err := f.bucket.listObjects(path + "/")
+	for name, object := range objects {
+		if _, isSuperseded := objects[name+disk.SupersededSuffix]; isSuperseded && object.size == 0 {
 			names = append(names, name)
 		}
 	}
@@ -145,12 +145,13 @@ func (f *bucketFS) Stat(path string) (fs.FileInfo, error) {
 	if strings.HasPrefix(f.bucket.root+"/", path+"/") { // The credentials may permit nothing outside of the root.
 		return directory, nil
 	}
-	sizes, err := f.bucket.listObjects(path)
+	objects, err := f.bucket.listObjects(path)
 	if err != nil {
 		return nil, err
-	} else if size, isFile := sizes[""]; isFile {
-		return fileInfo{name: directory.name, size: size}, nil
-	} else if _, isDirectory := sizes["/"]; isDirectory {
+	} else if object, isFile := objects[""]; isFile {
+		object.name = directory.name
+		return object, nil
+	} else if _, isDirectory := objects["/"]; isDirectory {
 		return directory, nil
 	}
 	return nil, &fs.PathError{Op: "stat", Path: path, Err: fs.ErrNotExist}

@@ -82,7 +82,9 @@ func checkFileSizes(t *testing.T, server *s3server.Server) {
 			t.Errorf("a file of %d bytes is read as %d other ones", size, len(actual))
 		}
 		info, err := fileSystem.Stat(path)
-		if requireNoError(t, err); info.Size() != int64(size) || info.IsDir() {
+		if requireNoError(t, err); time.Since(info.ModTime()).Abs() > time.Hour {
+			t.Errorf("the modification time of a new file is %s, expected that of its upload", info.ModTime())
+		} else if info.Size() != int64(size) || info.IsDir() {
 			t.Errorf("Stat returns %+v, expected a file of %d bytes", info, size)
 		}
 		file, err := fileSystem.Open(path)

@@ -92,11 +92,35 @@ func (l *Loop) adoptRemainingFiles(ctx context.Context, e *epoch) (hasAdvanced b
 		hasAdvanced, err = l.adoptLastLinks(ctx, e)
 	}
 	var unsupplied *[]store.Hole
-	if !hasAdvanced && err == nil {
+	if !hasAdvanced && err == nil && !l.repeatOutdatedImport(e) {
 		unsupplied = l.findUnsuppliedDamage(ctx, e)
 	}
 	e.unsuppliedDamage.Store(unsupplied)
 	return hasAdvanced, err
+}
+
+// pollImportedFiles repeats an import before the last member starts, since the peers take the heads from the member's next answer.
+func (l *Loop) pollImportedFiles(_ context.Context, e *epoch) (hasAdvanced bool, err error) {
+	if e.Store.HasImportedFiles() && l.HasLostVotes() && !l.NewAdoption(e.Part).IsGroupIntact() {
+		l.repeatOutdatedImport(e)
+	}
+	return false, nil
+}
+
+// repeatOutdatedImport restarts the engine if archive_dir has changed since the import of the open epoch, which precedes each engine.
+func (l *Loop) repeatOutdatedImport(e *epoch) (isRepeated bool) {
+	switch {
+	case e != l.epochs[len(l.epochs)-1] || e.IsClosed() || !e.Store.HasImportedFiles() || !l.HasLostVotes():
+		return false
+	case !l.HasEngine():
+		return true
+	case !e.Store.IsImportOutdated():
+		return false
+	}
+	l.Logger.Info("archive_dir has changed since its import: the node reads it again")
+	e.unsuppliedDamage.Store(nil)
+	l.RestartEngine(Restart{})
+	return true
 }
 
 // adoptLastLinks is Store.AdoptFiles for a closed epoch.

@@ -45,6 +45,8 @@ type Config struct {
 	ListPeersWithLostState func() []int
 	// RestartEngine stops the engine, and starts another. It does not wait.
 	RestartEngine func(Restart)
+	// HasLostVotes is true until a member with a restored or empty data directory has rejoined.
+	HasLostVotes func() bool
 	// MayLowerHead reports whether the member has lost votes, and its engine has a link of sender above height.
 	MayLowerHead func(sender int, height uint64) bool
 	Closed       ClosedEpochs
@@ -130,6 +132,7 @@ func NewLoop(roster *evidence.Roster, config Config) *Loop {
 func (l *Loop) Run(ctx context.Context) {
 	jobs := []*job{
 		{runStep: l.adoptRemainingFiles, interval: shortInterval, failure: "the recovery waits for the adoption of archive_dir"},
+		{runStep: l.pollImportedFiles, interval: longInterval},
 		{runStep: l.fetchLastLinks, interval: shortInterval, failure: "a closed epoch lacks links: the node tries again"},
 		{runStep: l.pollOpenEpoch, interval: longInterval, failure: "the node waits for a peer that has the links above a hole"},
 		{runStep: l.repairDamage, interval: shortInterval, failure: "damaged links are not repaired: the node tries again"},

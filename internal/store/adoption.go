@@ -73,6 +73,8 @@ type adopter struct {
 	store  *Store
 	writer *writer
 	files  *periodfile.Directory
+	// inventory is nil outside an import.
+	inventory fileInventory
 }
 
 // newAdopter fails while Commit would.

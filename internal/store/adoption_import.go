@@ -17,9 +17,8 @@ import (
 // fileImport is the state of importFiles between its calls.
 type fileImport struct {
 	*adopter
-	// listedFiles is the listing at the start of the import, and heads those of the store after its last step.
-	listedFiles []periodfile.File
-	heads       []evidence.Head
+	// heads are those of the store after the last step.
+	heads []evidence.Head
 	// links are not committed yet, and have about size bytes. tips has each sender's head with them.
 	links []evidence.Delivery
 	size  int
@@ -43,7 +42,7 @@ func (d *adopter) importFiles(ctx context.Context) (hasAdvanced bool, err error)
 			return false, err
 		}
 	}
-	r.adopter = d
+	d.inventory, r.adopter = r.inventory, d
 	if err := r.importNextFile(ctx); err != nil {
 		return false, err
 	} else if r.heads = d.store.GetHeads(); r.queues != nil {
@@ -52,32 +51,28 @@ func (d *adopter) importFiles(ctx context.Context) (hasAdvanced bool, err error)
 	} else if err := r.commitLinks(r.links); err != nil { // A peer may have the rest of a run in which the files end.
 		return false, err
 	}
-	state.importedFiles = map[periodfile.File]bool{}
-	for _, file := range r.listedFiles {
-		state.importedFiles[file] = true
-	}
+	state.importedFiles.Store(new(r.inventory))
 	return isContinued, nil
 }
 
-// startImport returns nil unless a file has appeared since the last complete import.
+// startImport returns nil while the last complete import holds for the archive.
 // It fails while a file is missing whose links a recovery may declare lost.
 func (d *adopter) startImport(ctx context.Context) (*fileImport, error) {
-	files, err := d.listAllFiles()
-	importedFiles, linkCount := d.store.retention.importedFiles, d.writer.archive.getLinkCount()
-	hasNewFile := slices.ContainsFunc(files, func(file periodfile.File) bool {
-		isWrittenSince := importedFiles != nil && !file.IsReference() && file.End <= linkCount
-		return !importedFiles[file] && !isWrittenSince
-	})
-	if err == nil && (hasNewFile || importedFiles == nil) && (d.PrecedesRecovery || d.IsGroupIntact == nil || !d.IsGroupIntact()) {
-		if err := d.checkUpperFiles(linkCount); err != nil {
+	state := &d.store.retention
+	files, isOutdated, err := d.compareImportedFiles()
+	if err == nil && (isOutdated || len(files) == 0) && (d.PrecedesRecovery || d.IsGroupIntact == nil || !d.IsGroupIntact()) {
+		if err := d.checkUpperFiles(d.writer.archive.getLinkCount()); err != nil {
 			return nil, fmt.Errorf("import archive files: %w", err)
 		}
 	}
-	if err != nil || !hasNewFile {
-		d.store.retention.offer.Store(nil)
+	if err != nil || !isOutdated {
+		if state.offer.Store(nil); err == nil {
+			state.importedFiles.CompareAndSwap(nil, &fileInventory{})
+		}
 		return nil, err
 	}
-	r := &fileImport{adopter: d, listedFiles: files, tips: d.store.GetHeads()}
+	d.inventory = newFileInventory(files)
+	r := &fileImport{adopter: d, tips: d.store.GetHeads()}
 	tracedFiles, err := d.traceProvenFiles(ctx, files)
 	if err != nil {
 		return nil, err
@@ -120,7 +115,10 @@ func (d *adopter) selectUpperFiles(files []periodfile.File) (selected []*tracedF
 		isUpper := file.End >= minEnd
 		if !isUpper {
 			var err error
-			if isUpper, err = d.writer.archive.hasUpperBulletins(file); d.store.ClassifyRead(err) == ReadUnknown {
+			if isUpper, err = d.writer.archive.hasUpperBulletins(file); d.store.ClassifyRead(err) == ReadWrong {
+				err = d.inventory.recordInvalidFile(d.files, file)
+			}
+			if err != nil {
 				return nil, fmt.Errorf("import %s: %w", d.files.DescribeFile(file), err)
 			}
 		}

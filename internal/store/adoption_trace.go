@@ -216,7 +216,7 @@ func (d *adopter) dropFile(ctx context.Context, file *tracedFile, cause error) e
 	}
 	clear(file.chains)
 	d.store.logger.Warn("the links of an archive file are not used", "file", d.files.DescribeFile(file.File), "cause", cause)
-	return nil
+	return d.inventory.recordInvalidFile(d.files, file.File)
 }
 
 // listUnopposedFiles returns the files with untraced chains, if neither an anchor nor the peers contradict those or their ancestors.

@@ -5,8 +5,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
-	"time"
 
 	"github.com/hillcrest-clearing/quorate/evidence"
 	"github.com/hillcrest-clearing/quorate/internal/store/periodfile"
@@ -43,16 +43,15 @@ type fileSearch struct {
 }
 
 // RepairFromFiles looks for the links of ListDamage in all period files of the epoch, and stores those that it finds. It looks once
-// for each link, until an invalid file changes. It reports whether it had any to look for. After an error a file may have one,
-// and the next call looks again. Call it from one goroutine. It may run beside all other methods.
+// for each link, until the archive changes. It reports whether it had any to look for. Only after a call that has neither searched
+// nor failed does no file have one. Call it from one goroutine. It may run beside all other methods.
 func (s *Store) RepairFromFiles(ctx context.Context) (hasSearched bool, failure error) {
 	if s.retention.Directory == "" {
 		return false, nil
 	}
 	for _, holder := range append(s.listOlderStores(), s) {
-		var err error
-		holder.discardOutdatedSearches()
-		if holes := holder.listUnsearchedLinks(); len(holes) > 0 {
+		err := holder.discardOutdatedSearches()
+		if holes := holder.listUnsearchedLinks(); err == nil && len(holes) > 0 {
 			hasSearched, err = true, holder.searchFiles(ctx, holes)
 		}
 		holder.ReportArchiveResult(taskRepair, err)
@@ -61,31 +60,22 @@ func (s *Store) RepairFromFiles(ctx context.Context) (hasSearched bool, failure 
 	return hasSearched, failure
 }
 
-// discardOutdatedSearches clears searchedLinks if an operator may have replaced one of invalidFiles by an intact copy.
-func (s *Store) discardOutdatedSearches() {
-	state, writer := &s.retention, s.writer.Load()
-	if len(state.invalidFiles) == 0 || writer == nil || len(s.ListDamage()) == 0 {
-		return
+// discardOutdatedSearches clears searchedLinks if the store has damage, and searchedFiles is outdated.
+func (s *Store) discardOutdatedSearches() error {
+	state := &s.retention
+	if len(state.searchedLinks) == 0 || len(s.ListDamage()) == 0 {
+		return nil
 	}
-	for file, knownTime := range state.invalidFiles {
-		if changeTime, err := writer.archive.periodFiles.ReadChangeTime(file); err != nil || !changeTime.Equal(knownTime) {
-			state.searchedLinks, state.invalidFiles = nil, nil
-			return
-		}
-	}
-}
-
-// recordInvalidFile omits an object of a bucket, which has no change time.
-func (f *fileSearch) recordInvalidFile(file periodfile.File) error {
-	changeTime, err := f.files.ReadChangeTime(file)
-	state := &f.store.retention
-	if _, isKnown := state.invalidFiles[file]; err != nil || changeTime.IsZero() || isKnown {
+	lister, err := s.newAdopter(Adoption{})
+	if err != nil {
 		return err
-	} else if state.invalidFiles == nil {
-		state.invalidFiles = map[periodfile.File]time.Time{}
 	}
-	state.invalidFiles[file] = changeTime
-	return nil
+	files, listError := lister.listAllFiles()
+	isOutdated, err := state.searchedFiles.isOutdated(lister.files, files)
+	if isOutdated {
+		state.searchedLinks = nil
+	}
+	return cmp.Or(listError, err)
 }
 
 // listUnsearchedLinks returns the store's own damage without searchedLinks.
@@ -108,6 +98,11 @@ func (s *Store) searchFiles(ctx context.Context, holes holeSet) error {
 	if err != nil {
 		return err
 	}
+	if listed := newFileInventory(files); len(s.retention.searchedLinks) == 0 {
+		s.retention.searchedFiles = listed
+	} else { // The inventory keeps only the files that all of its searches have had.
+		maps.DeleteFunc(s.retention.searchedFiles, func(file periodfile.File, _ *periodfile.Version) bool { return listed.lacksFile(file) })
+	}
 	f := &fileSearch{chains: map[*searchedFile]map[int][]evidence.Delivery{}}
 	f.archiver = &archiver{store: s, writer: lister.writer, files: lister.files, fetch: f.fetchLinks}
 	for _, file := range files {
@@ -120,7 +115,7 @@ func (s *Store) searchFiles(ctx context.Context, holes holeSet) error {
 		f.writer.archive.reindexRestoredLinks()
 	}
 	if err == nil && f.unfound.End+f.unfoundLost.End > 0 {
-		err = f.checkMissingFiles(lister, files)
+		err = f.checkMissingFiles()
 	}
 	if err = cmp.Or(ctx.Err(), err, f.unknownCause); err != nil {
 		return fmt.Errorf("search the archive files for damaged links: %w", err)
@@ -162,21 +157,13 @@ func (f *fileSearch) recordUnfoundLink(sender int, height uint64) error {
 	return nil
 }
 
-// checkMissingFiles returns an error if a file outside searchedFiles may have an unfound link.
-func (f *fileSearch) checkMissingFiles(lister *adopter, searchedFiles []periodfile.File) error {
+// checkMissingFiles returns an error if a missing file may have an unfound link.
+func (f *fileSearch) checkMissingFiles() error {
 	inventory, err := f.files.ListInventory(f.store.parent != nil && f.store.parent.suffix == ownStoreSuffix)
 	if err != nil {
 		return err
-	} else if err := cmp.Or(inventory.CheckContinuity(f.unfound), inventory.CheckNamedFiles(f.unfoundLost)); err != nil {
-		return err
 	}
-	currentFiles, err := lister.listAllFiles()
-	if slices.ContainsFunc(currentFiles, func(file periodfile.File) bool {
-		return (file.OverlapsSpan(f.unfound) || file.OverlapsSpan(f.unfoundLost)) && !slices.Contains(searchedFiles, file)
-	}) {
-		return errors.New("an archive file has appeared during the search")
-	}
-	return err
+	return cmp.Or(inventory.CheckContinuity(f.unfound), inventory.CheckNamedFiles(f.unfoundLost))
 }
 
 // storeLinks writes the period files of the removed ones of links again, and repairs the others.
@@ -291,7 +278,7 @@ func (f *fileSearch) readChain(
 		return nil, fmt.Errorf("%s: %w", f.files.DescribeFile(file.File), err)
 	} else if err != nil {
 		file.heights = map[int]Hole{}
-		f.unknownCause = cmp.Or(f.unknownCause, f.recordInvalidFile(file.File))
+		f.unknownCause = cmp.Or(f.unknownCause, f.store.retention.searchedFiles.recordInvalidFile(f.files, file.File))
 	}
 	if !hasHeight() {
 		return nil, nil

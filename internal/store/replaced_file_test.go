@@ -3,16 +3,15 @@ package store
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
-
-	"github.com/hillcrest-clearing/quorate/internal/testkit/knownbug"
 )
 
 // replaceDamagedFile returns an error if a restored store lacks links after the replacement of a damaged file by an intact copy.
-// laterFileCount files follow that one.
-func replaceDamagedFile(t *testing.T, laterFileCount int) (violation error) {
+// laterFileCount files follow that one. If isRenamed, the copy has another name, and the damaged file stays.
+func replaceDamagedFile(t *testing.T, laterFileCount int, isRenamed bool) (violation error) {
 	t.Helper()
 	f := &adoptionFixture{workload: newWorkload(0), t: t, fs: vfs.NewMem()}
 	f.model.deliveries = extendBranch(nil, 1, 20, startTime)
@@ -35,7 +34,18 @@ func replaceDamagedFile(t *testing.T, laterFileCount int) (violation error) {
 	if hasAllLinks() {
 		t.Fatal("the store has all links, expected that it lacks those of the damaged file")
 	}
+	if store.IsImportOutdated() {
+		t.Fatal("IsImportOutdated is true before the replacement, expected false")
+	}
+	if isRenamed {
+		copyPath := f.fs.PathJoin(f.fs.PathDir(path), "copy"+path[strings.LastIndex(path, "_"):])
+		requireNoError(t, vfs.Copy(f.fs, path, copyPath))
+		path = copyPath
+	}
 	editFile(t, f.fs, path, func([]byte) []byte { return intact })
+	if !store.IsImportOutdated() {
+		t.Error("IsImportOutdated is false after the replacement, expected true")
+	}
 	if !hasAllLinks() {
 		return fmt.Errorf("the store has %d links and the holes %v after the replacement of %s, expected all %d",
 			store.archive.getLinkCount(), store.ListDamage(), path, len(f.model.deliveries))
@@ -45,10 +55,12 @@ func replaceDamagedFile(t *testing.T, laterFileCount int) (violation error) {
 
 func TestRestoreUsesTheReplacementOfADamagedFile(t *testing.T) {
 	t.Parallel()
-	requireNoError(t, replaceDamagedFile(t, 2))
+	requireNoError(t, replaceDamagedFile(t, 2, false))
+	requireNoError(t, replaceDamagedFile(t, 2, true))
 }
 
 func TestRestoreUsesTheReplacementOfADamagedNewestFile(t *testing.T) {
 	t.Parallel()
-	knownbug.ExpectFailure(t, "F584", replaceDamagedFile(t, 0))
+	requireNoError(t, replaceDamagedFile(t, 0, false))
+	requireNoError(t, replaceDamagedFile(t, 0, true))
 }

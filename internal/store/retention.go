@@ -80,12 +80,11 @@ type retentionState struct {
 	// refusedFiles is the set of each periodfile.File that AdoptFiles has refused.
 	refusedFiles      sync.Map
 	hasRefusedOwnFile atomic.Bool
-	// importedFiles is the set of the files at the last complete import. fileMutex guards it.
-	importedFiles map[periodfile.File]bool
-	// searchedLinks has the damage that RepairFromFiles has looked for in all files. Only that uses it.
+	// importedFiles is nil, or the inventory of the last complete import. That is immutable.
+	importedFiles atomic.Pointer[fileInventory]
+	// searchedLinks has the damage that RepairFromFiles has looked for in all of searchedFiles. Only that uses them.
 	searchedLinks holeSet
-	// invalidFiles has the change time of each file that those searches have found wrong.
-	invalidFiles map[periodfile.File]time.Time
+	searchedFiles fileInventory
 	// isImportDue is true from the opening of a copy, or the start of an import, until an import has accounted for all files.
 	isImportDue atomic.Bool
 	// pendingImport is nil unless importFiles has more steps.

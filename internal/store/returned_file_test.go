@@ -30,8 +30,8 @@ func TestSearchDoesNotEndWithoutAFileThatHasReturned(t *testing.T) {
 	})), retention)
 	listAllDamage(t, store, load.model.deliveries)
 	isReturnPending.Store(true)
-	if _, err := store.RepairFromFiles(t.Context()); isReturnPending.Load() || err == nil && len(store.ListDamage()) > 0 {
-		t.Fatalf("the search has ended with %v and the damage %v, expected a repair or an error after the return", err, store.ListDamage())
+	if hasSearched, err := store.RepairFromFiles(t.Context()); isReturnPending.Load() || err == nil && !hasSearched {
+		t.Fatalf("the search has ended with %v and the damage %v, expected no final result after the return", err, store.ListDamage())
 	}
 	requireRepairFromFiles(t, store, load)
 }

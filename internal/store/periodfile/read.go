@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"io"
 	"slices"
-	"time"
 
 	"github.com/hillcrest-clearing/quorate/evidence"
 	"github.com/hillcrest-clearing/quorate/internal/disk"
@@ -165,13 +164,16 @@ func (d *Directory) MeasureFile(file File) (int64, error) {
 	return info.Size(), nil
 }
 
-// ReadChangeTime returns the disk.GetChangeTime of file.
-func (d *Directory) ReadChangeTime(file File) (time.Time, error) {
+// Version differs after a file has been replaced or written to.
+type Version struct{ size, changeTime int64 }
+
+// ReadVersion returns the current one of file.
+func (d *Directory) ReadVersion(file File) (Version, error) {
 	info, err := d.fs.Stat(d.getFilePath(file))
 	if err != nil {
-		return time.Time{}, err
+		return Version{}, err
 	}
-	return disk.GetChangeTime(info), nil
+	return Version{size: info.Size(), changeTime: disk.GetChangeTime(info).UnixNano()}, nil
 }
 
 // CheckFile reads all of file from the disk, and checks its checksums. It calls visit with each link of its span.

@@ -31,6 +31,11 @@ const (
 // IsOwnReference reports whether the content of f is in a sibling directory with OwnSuffix.
 func (f File) IsOwnReference() bool { return strings.HasSuffix(f.Name, OwnSuffix) }
 
+// IsOfSameStore reports whether the content of file is in d, or in a directory of the links that the store of d has skipped.
+func (d *Directory) IsOfSameStore(file File) bool {
+	return !file.IsReference() || strings.Contains(file.Name, referenceSeparator+filepath.Base(d.path)+OlderSuffix)
+}
+
 // getFilePath returns the path that has the content of file.
 func (d *Directory) getFilePath(file File) string {
 	if name, siblingName, isReference := strings.Cut(file.Name, referenceSeparator); isReference {
