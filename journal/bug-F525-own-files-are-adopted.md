@@ -13,7 +13,7 @@
 ## Stores that the fourth release has filled
 
 Such a store kept its order. Its rows show it: the first `k` links are all of its member, and another sender's first batch is late for the last of them.
-A binary search finds `k` at each start and after the first catch-up, and raises `unsortedEnd`, so that reads take the late links first. Cursors stay valid.
+A binary search finds `k` at each start and after the first catch-up of an open or a closed epoch, and raises `unsortedEnd`, so that reads take the late links first. Cursors stay valid.
 
 | Option | Verdict |
 | --- | --- |

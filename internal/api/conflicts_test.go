@@ -97,6 +97,7 @@ func TestStatusNamesAGapBetweenRunningMembers(t *testing.T) {
 		{func(s *snapshot) { s.broadcast.AwaitedPeers = []int{3} }, "awaiting_backups", gapAction},
 		{func(s *snapshot) { s.broadcast.AwaitedPeers, s.peers[3].Reachable = []int{3}, false }, "awaiting_backups", "Start each"},
 		{func(s *snapshot) { s.broadcast.AwaitedPeers, s.broadcast.IsSealed = []int{3}, true }, "awaiting_backups", gapAction},
+		{func(s *snapshot) { s.broadcast.UnprovenHolders, s.broadcast.IsSealed = []int{3}, true }, "epoch_closing", "restore_trusted"},
 	} {
 		state := f.server.takeSnapshot()
 		state.broadcast.Live = false

@@ -199,6 +199,10 @@ func (d *diagnoser) diagnoseReadiness() {
 	case state.IsIdle:
 		d.addError("key_removed", fmt.Sprintf("This node's key is not in the roster of epoch %d. It only serves its records.",
 			state.AdoptedEpoch), "If the key was replaced, install the new node key and restart the node.")
+	case state.IsSealed && health.HasQuorum && len(state.UnprovenHolders) > 0:
+		d.addMemberProblem(client.SeverityError, "epoch_closing", d.listNames(state.UnprovenHolders),
+			"The restore waits for you: only the backups of %s have links that retired keys can sign, and nothing proves them.",
+			"Name each of those members in restore_trusted if its backup is genuine, or else in restore_without, and restart.")
 	case state.IsSealed && health.HasQuorum && health.HasTime && len(state.AwaitedPeers) == 0:
 		summary := "The group is closing its epoch, and publishes wait."
 		if state.IsUpgrading {

@@ -25,6 +25,8 @@ type lossBoundFetcher struct {
 	bounds map[epoch.LinkID]epoch.LinkBounds
 	// requests maps a link to the peers that claim to have it.
 	requests map[epoch.LinkID][]int
+	// unprovenHolders are the peers of the requests that have last ended with errUnprovenBound.
+	unprovenHolders []int
 
 	// proofEpochs belongs to runFetches. Its traces are apart from the backfiller's, since restore_trusted holds only for bounds.
 	proofEpochs map[*history.Part]*chainproof.Epoch
@@ -52,6 +54,12 @@ func (f *lossBoundFetcher) findLinkBounds(id epoch.LinkID, holders []int) (_ epo
 	return bounds, isFound
 }
 
+func (f *lossBoundFetcher) listUnprovenHolders() []int {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	return f.unprovenHolders
+}
+
 // runFetches discards all requests after a failure, so that a faulty peer cannot accumulate them. Each ballot repeats the current ones.
 func (f *lossBoundFetcher) runFetches(ctx context.Context) {
 	f.proofEpochs = newProofEpochs(f.node.history.ListParts(), f.node.backfiller.sendProofQuery)
@@ -75,8 +83,14 @@ func (f *lossBoundFetcher) runFetches(ctx context.Context) {
 				break
 			}
 		}
-		if slices.Sort(unproven); unproven != nil && ctx.Err() == nil {
-			f.node.logChangedMembers(&loggedUnproven, slices.Compact(unproven), "only these members have links that retired keys "+
+		unproven = slices.Compact(slices.Sorted(slices.Values(unproven)))
+		if len(requests) > 0 { // A signal can remain from requests that the previous round has served.
+			f.mutex.Lock()
+			f.unprovenHolders = unproven
+			f.mutex.Unlock()
+		}
+		if unproven != nil && ctx.Err() == nil {
+			f.node.logChangedMembers(&loggedUnproven, unproven, "only these members have links that retired keys "+
 				"can sign: name each in restore_trusted if its backup is genuine, or else in restore_without")
 			wait.ForDuration(ctx, maintenanceInterval) // The wait can last until the operators act.
 		}

@@ -3,6 +3,7 @@ package node
 import (
 	"bytes"
 	"log/slog"
+	"slices"
 	"sync/atomic"
 	"testing"
 
@@ -50,7 +51,7 @@ func restoreOnlyBackupOfRetiredEpoch(t *testing.T, idPrefix string, configure fu
 			if c.hosts[member].service.GetNode().roster.IsRecovery() {
 				t.Fatalf("member %d has adopted a recovery with the unproven backup", member)
 			}
-			return matcher.isMatched.Load()
+			return matcher.isMatched.Load() && slices.Equal(c.hosts[member].service.GetNode().GetStatus().UnprovenHolders, []int{3})
 		})
 	}
 	for _, host := range c.hosts[:3] {

@@ -45,6 +45,8 @@ type Status struct {
 	Conflicts []conflict.Conflict
 	// AwaitedPeers are the members for whose backups the node waits, because more than f have lost state.
 	AwaitedPeers []int
+	// UnprovenHolders are the members that alone have links that retired keys can sign, while a recovery waits for the operator.
+	UnprovenHolders []int
 	// IsIdle is true if the node's key or protocol is not that of AdoptedEpoch, and IsSealed if it is closing that epoch.
 	IsIdle, IsSealed bool
 	AdoptedEpoch     uint64
@@ -87,6 +89,7 @@ func (n *Node) GetStatus() Status {
 		Storage: n.getStorageState(), Conflicts: *n.conflicts.conflicts.Load(), IsUpgrading: !n.roster.IsTwoPhase(),
 	}
 	status.Protocol, status.Staged = n.settings.GetGroupProtocol(), n.service.staged.GetState()
+	status.UnprovenHolders = n.closer.lossBounds.listUnprovenHolders()
 	status.WriteFailures, status.Latency = n.service.writeFailures.ListFailures(), n.latency.BuildReport()
 	status.Senders, status.FormerSequences = make([]SenderStatus, n.roster.GetMemberCount()), map[string]uint64{}
 	for sender, sequence := range n.history.ListLastSequences() {

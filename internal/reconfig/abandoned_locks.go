@@ -20,7 +20,9 @@ func (u Unretained) WriteLocks(roster *evidence.Roster, locks []evidence.Deliver
 	if len(batches) == 0 {
 		return "", nil
 	}
-	path := fmt.Sprintf("%s-unconfirmed-%.16s.jsonl", u.getPath(roster), batches[len(batches)-1].Ready.Digest.String())
+	// Both ends identify the content, so a shorter chain never replaces a file.
+	first, last := batches[0].GetBatch(), batches[len(batches)-1].Ready
+	path := fmt.Sprintf("%s-unconfirmed-%d-%.16s.jsonl", u.getPath(roster), first.FirstSequence, last.Digest.String())
 	return path, textfile.StoreFrom(path, func(output io.Writer) (writeError error) {
 		for _, lock := range batches {
 			scanError := evidence.ScanPayload(lock.GetBatch().Payload, func(index int, bulletin evidence.Bulletin) bool {

@@ -137,3 +137,18 @@ func TestExportsPassAnUnreadableLinkAndLaterAddIt(t *testing.T) {
 	f.checkError(os.WriteFile(paths[0], intact, 0o600))
 	f.checkExports(3, 4, 5, 6, 7, 8)
 }
+
+// A later start can read fewer links of the chain, after more damage.
+func TestShorterChainKeepsTheFileOfALongerOne(t *testing.T) {
+	t.Parallel()
+	f := newLeftOutFixture(t)
+	path, err := f.WriteLocks(f.epoch.Roster, f.links[1:])
+	f.checkError(err)
+	_, err = f.WriteLocks(f.epoch.Roster, f.links[5:])
+	f.checkError(err)
+	content, err := os.ReadFile(path)
+	f.checkError(err)
+	if lineCount := bytes.Count(content, []byte("\n")); lineCount != 8 {
+		t.Errorf("%s has %d bulletins, expected all 8", path, lineCount)
+	}
+}

@@ -3,7 +3,6 @@ package store
 import (
 	"cmp"
 	"errors"
-	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -15,16 +14,17 @@ import (
 
 func TestStoreThatHasAdoptedOwnFilesIsReadInOrder(t *testing.T) {
 	t.Parallel()
-	for _, isCaughtUp := range []bool{true, false} {
-		t.Run(fmt.Sprint("caught up before the upgrade ", isCaughtUp), func(t *testing.T) {
+	for _, event := range []string{"restart", "live", "closed"} {
+		t.Run(event, func(t *testing.T) {
 			t.Parallel()
-			requireOrderAfterOwnFiles(t, isCaughtUp)
+			requireOrderAfterOwnFiles(t, event)
 		})
 	}
 }
 
 // requireOrderAfterOwnFiles bypasses listCandidates, which in the fourth release also returned the files of an own store.
-func requireOrderAfterOwnFiles(t *testing.T, isCaughtUp bool) {
+// event follows the catch-up.
+func requireOrderAfterOwnFiles(t *testing.T, event string) {
 	t.Helper()
 	f := &adoptionFixture{workload: newWorkload(0), t: t, fs: vfs.NewMem()}
 	links := generateLateLinks(0)
@@ -45,11 +45,15 @@ func requireOrderAfterOwnFiles(t *testing.T, isCaughtUp bool) {
 		return link.Ready.Height <= heads[link.Ready.Sender].Height
 	})
 	requireNoError(t, store.Commit([]Write{{Deliveries: remaining, IsSnapshot: store.NeedsSnapshot()}}))
-	if isCaughtUp {
+	switch event {
+	case "restart":
 		requireNoError(t, store.Close())
 		store = openRetainingStore(t, f.fs, testRetention)
-	} else {
+	case "live":
 		requireNoError(t, store.EndCatchUp())
+	case "closed":
+		store.SetFinished(true)
+		store.SetFinished(false) // readStream expects no end.
 	}
 
 	stored, err := readStream(store, StreamOptions{})

@@ -37,6 +37,12 @@ func (s *Stream) GetAfter() map[int]uint64 { return maps.Clone(s.scan.after) }
 
 // SetFinished records whether the store has the last link of its epoch, which ends its streams.
 func (s *Store) SetFinished(isFinished bool) {
+	if isFinished {
+		_, _ = readArchive(s, func(a *archive) (bool, error) { // A closed store has no order to correct.
+			a.checkOwnPrefixOnce()
+			return true, nil
+		})
+	}
 	if s.isFinished.Store(isFinished); isFinished {
 		s.ReportArchiveResult(TaskAdoption, nil)
 		s.retention.offer.Store(nil)

@@ -31,9 +31,7 @@ func (a *archive) limitToOmission(end uint64) uint64 {
 // EndCatchUp ends the wait after an omission or an upgrade, once an open epoch's store has all links that the group has delivered.
 func (s *Store) EndCatchUp() error {
 	isPending, err := readArchive(s, func(a *archive) (bool, error) {
-		if !a.hasCheckedOwnPrefix.Load() {
-			a.hasCheckedOwnPrefix.Store(a.markOwnPrefix() == nil) // Its reads report the damage.
-		}
+		a.checkOwnPrefixOnce()
 		return a.limitToOmission(math.MaxUint64) < math.MaxUint64 || a.isCatchUpPending(), nil
 	})
 	if err != nil || !isPending {

@@ -7,6 +7,13 @@ import (
 
 // The fourth release could adopt the files of an own store. Such a store starts with the links of its member, before all others.
 
+// checkOwnPrefixOnce follows the catch-up of an open or a closed epoch.
+func (a *archive) checkOwnPrefixOnce() {
+	if !a.hasCheckedOwnPrefix.Load() {
+		a.hasCheckedOwnPrefix.Store(a.markOwnPrefix() == nil) // Its reads report the damage.
+	}
+}
+
 // markOwnPrefix raises unsortedEnd above the first links of the store if all are of its member, and another one is late for them.
 func (a *archive) markOwnPrefix() (failure error) {
 	current := a.getProgress()

@@ -93,7 +93,10 @@ func (r *archiver) scrubFiles(ctx context.Context) (err error) {
 			state.isListed.Store(true)
 		}
 	}
-	if state.callCount++; first < end && state.callCount%readInterval == 0 {
+	if state.callCount++; state.callCount%readInterval == 0 {
+		r.files.RecheckRosters()
+	}
+	if first < end && state.callCount%readInterval == 0 {
 		r.writer.archive.hasCheckedRevisions.Store(false)
 		_, checkError := r.ensureFile(ctx, first+rand.Uint64N(end-first))
 		err = selectError(err, checkError)

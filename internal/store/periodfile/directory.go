@@ -102,7 +102,7 @@ type Directory struct {
 	groupSize uint64
 	// replaceMutex hides from ReadSegment the moment between a file and its replacement.
 	replaceMutex sync.RWMutex
-	// hasRosters is true from a successful RecordRosters until Create finds the directory missing.
+	// hasRosters is true from a successful RecordRosters until RecheckRosters, or until Create finds the directory missing.
 	hasRosters atomic.Bool
 }
 

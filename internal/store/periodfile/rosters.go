@@ -14,14 +14,14 @@ import (
 // rostersName is an export without links. It shows a restore the epoch, which may have no period file for a long time.
 const rostersName = "ROSTERS"
 
-// RecordRosters creates the directory and durably writes its rosters, unless it has them or is of the first epoch.
+// RecordRosters creates the directory and durably writes its rosters, unless it has them intact or is of the first epoch.
 func (d *Directory) RecordRosters() error {
 	if d.roster.Epoch == 1 || d.hasRosters.Load() {
 		return nil
 	}
 	path, temporaryPath := filepath.Join(d.path, rostersName), filepath.Join(d.path, temporaryName)
-	_, err := d.fs.Stat(path)
-	if errors.Is(err, fs.ErrNotExist) {
+	err := d.verifyExport(context.Background(), path)
+	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, ErrInvalid) {
 		plan := &Plan{Ranges: make([]evidence.SequenceRange, d.roster.GetMemberCount())}
 		if err = d.Create(); err == nil {
 			err = d.writeExport(temporaryPath, plan, func(func(evidence.Delivery) error) error { return nil })
@@ -39,6 +39,9 @@ func (d *Directory) RecordRosters() error {
 	d.hasRosters.Store(true)
 	return nil
 }
+
+// RecheckRosters makes the next RecordRosters read the file again.
+func (d *Directory) RecheckRosters() { d.hasRosters.Store(false) }
 
 // readLaterRosters is RosterFile.ReadLaterRosters for the file at path.
 func (d *Directory) readLaterRosters(path string) (rosters *evidence.RosterFile, _ error) {
