@@ -113,7 +113,8 @@ func swapBlocks(m *member) {
 	var mutex sync.Mutex
 	heldByLeaf := map[int][]byte{}
 	filterForwarded(m, func(peer int, envelope *dissemination.Envelope, data []byte) bool {
-		if wire.Kind(envelope.Message[0]) != wire.KindBlock || !slices.Contains(m.honest, peer) || !slices.Contains(m.honest, envelope.Root) {
+		isBlock := wire.Kind(envelope.Message[0]) == wire.KindBlock
+		if !isBlock || !slices.Contains(m.honest, peer) || !slices.Contains(m.honest, envelope.Root) {
 			return true
 		}
 		mutex.Lock()
