@@ -42,7 +42,7 @@ type Part struct {
 	chainErrors   atomic.Pointer[chainErrors]
 	// unprovenChains is nil before RequireChainProofs. Its values are errUnproven or errForked.
 	unprovenChains atomic.Pointer[chainErrors]
-	// unprovenChainsText is the content of unprovenChainsName.
+	// unprovenChainsText is the content of unprovenChainsName. It requires progressMutex.
 	unprovenChainsText []byte
 	// revision increases after each change of end, chainErrors or unprovenChains.
 	revision atomic.Uint64

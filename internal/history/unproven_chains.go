@@ -129,6 +129,8 @@ func (p *Part) setUnprovenChains(unproven chainErrors) {
 
 // storeUnprovenChains writes the file if it is outdated. It then lists too many members, which a start proves again.
 func (p *Part) storeUnprovenChains() {
+	p.progressMutex.Lock() // The stopping node can prove chains while AddEpochs runs.
+	defer p.progressMutex.Unlock()
 	text, _ := json.Marshal(slices.Sorted(maps.Keys(p.getUnprovenChains()))) // A list of integers has an encoding.
 	if !bytes.Equal(text, p.unprovenChainsText) && p.Store.CheckDirectory() == nil &&
 		textfile.Store(filepath.Join(p.Directory, unprovenChainsName), text) == nil {
