@@ -1,7 +1,7 @@
 package election
 
 // IsCandidate reports whether other members may follow member as the relay, because it has shown a low ticket for the current
-// or the next term. A faulty member with a lower one can split the group, if only some have proof of its equivocation.
+// or the next term. A faulty member with a lower one can split the group until all have proof of its equivocation.
 // It verifies at most one invalid ticket of member in each term.
 func (e *Election) IsCandidate(member int) bool {
 	t := &e.terms

@@ -51,6 +51,8 @@ type Election struct {
 	agreedAt time.Duration
 	// blockAt is when the relay sent its last block, or local.Never once that has a certificate.
 	blockAt time.Duration
+	// exposedAt is the first tick of this term at which the relay was exposed, or local.Never.
+	exposedAt time.Duration
 	// hasFailed is true while this member complains that the relay is slow, unreachable or exposed.
 	hasFailed bool
 	omissions
@@ -66,7 +68,7 @@ func New(member *local.Member, ports Ports) *Election {
 		monitor:  newMonitor(member),
 		prober:   prober{member: member, lastPeer: member.Self, starts: make([]probeStart, member.Roster.GetMemberCount())},
 		relays:   Relays{Current: local.NoMember, Successor: local.NoMember, Previous: local.NoMember},
-		agreedAt: local.Never, blockAt: local.Never,
+		agreedAt: local.Never, blockAt: local.Never, exposedAt: local.Never,
 		omissions: omissions{fallbackAt: local.Never, senderChanges: make([]ratelimit.Bucket, member.Roster.GetMemberCount())},
 		backoff:   backoff{member: member},
 	}
@@ -193,6 +195,7 @@ func (e *Election) Tick() {
 		// A congested relay pauses for the round, and a change on these hosts would delay that further.
 		e.monitor.excusePause(e.member.Timing.TickInterval)
 	}
+	e.leaveExposedRelay()
 	e.monitor.expireMeasurements()
 	e.updateTimeout()
 	if e.terms.renewComplaint(); !e.terms.hasAsked() && !e.IsTermEnding() {
@@ -209,6 +212,19 @@ func (e *Election) Tick() {
 		e.terms.sendComplaint()
 	default:
 		e.complainForSenders()
+	}
+}
+
+// leaveExposedRelay follows the next ticket if the complaints about an exposed relay have not ended the term.
+// The members that had exposed it before the draw follow that ticket already, and have no cause to complain.
+func (e *Election) leaveExposedRelay() {
+	const timeoutCount = 2
+	relay, now := e.relays.Current, e.member.Now.Counter
+	if relay == local.NoMember || relay == e.member.Self || e.IsTermEnding() || !e.terms.isExposed(relay) {
+		e.exposedAt = local.Never
+	} else if e.exposedAt = min(e.exposedAt, now); now-e.exposedAt >= timeoutCount*e.member.RelayTimeout {
+		e.exposedAt = local.Never
+		e.terms.replaceWinner()
 	}
 }
 

@@ -2,6 +2,7 @@ package election
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"math"
 	"math/bits"
@@ -159,6 +160,16 @@ func (t *terms) handleCertificate(certificate *wire.TermCertificate) {
 	if t.gossipStatus(); mayBeReplay {
 		t.requestFirstTerm()
 	}
+}
+
+// replaceWinner selects the lowest known ticket of a member that is not exposed, if there is one.
+func (t *terms) replaceWinner() {
+	previous := t.winners[0]
+	t.winners[0] = nil
+	for member := range t.statements {
+		t.considerTicket(member)
+	}
+	t.winners[0] = cmp.Or(t.winners[0], previous)
 }
 
 // drawTicket announces this member's ticket for term to all, once, if it may win. The relay draws none.

@@ -201,3 +201,18 @@ func TestHandoverWaitsForTheTicketsOfSlowerMembers(t *testing.T) {
 	e.runFor(e.Member.Timing.TickInterval)
 	roletest.RequireEqual(t, "relays", e.GetRelays(), Relays{Current: roletest.Other, Successor: local.NoMember, Previous: roletest.Relay})
 }
+
+// The members that had the proof before the draw follow the second ticket, and do not complain.
+func TestMemberLeavesAnExposedWinnerWhoseTermContinues(t *testing.T) {
+	const exposedWinner, secondWinner = 6, 5
+	e := startElection(t)
+	e.receive(wire.Term{Purpose: wire.TermCandidacy, Number: e.agreed + 1, Ticket: buildTicket(secondWinner, 20)}, secondWinner)
+	e.elect(exposedWinner)
+	e.exposed = []int{exposedWinner}
+	e.runFor(e.Member.RelayTimeout)
+	e.requireRequest(true)
+	roletest.RequireEqual(t, "relay while the complaints can end the term", e.GetRelays().Current, exposedWinner)
+	e.runFor(time.Second)
+	roletest.RequireEqual(t, "relay", e.GetRelays().Current, secondWinner)
+	e.requireRequest(false)
+}
