@@ -119,7 +119,7 @@ type Work struct {
 	IsTimeMessage bool
 	// IsExposed is the engine's IsExposed for the peer, after the message, or nil if it is unknown.
 	IsExposed *bool
-	// IsCandidate is the engine's IsCandidate for the peer, after a block.
+	// IsCandidate is the engine's IsCandidate for the peer, after the message.
 	IsCandidate    bool
 	SignatureCount int
 	// EngineTime is the time in the engine, and DeliveredCount the number of batches that it delivered meanwhile.
@@ -139,9 +139,9 @@ func (c *Controller) ChargeMessage(now time.Duration, peer int, kind wire.Kind, 
 	if work.IsCandidate && c.peers[peer].relaysUntil != whileCandidate {
 		c.unsolicited.Charge(now, peer, -c.unsolicited.GetDebt(now, peer))
 	}
-	if work.IsCandidate {
+	if work.IsCandidate && kind == wire.KindBlock {
 		c.peers[peer].relaysUntil = whileCandidate
-	} else if kind == wire.KindBlock && c.peers[peer].relaysUntil == whileCandidate {
+	} else if work.IsCandidate || kind == wire.KindBlock && c.peers[peer].relaysUntil == whileCandidate {
 		c.peers[peer].relaysUntil = afterNextBlock
 	}
 	switch {

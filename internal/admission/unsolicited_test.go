@@ -190,3 +190,23 @@ func TestBlocksOfACandidatePauseItOnlyAfterItsTerm(t *testing.T) {
 	}
 	t.Error("the peer is not paused after its term")
 }
+
+func TestTicketOfAMissedTermExcusesTheBlocksOfOneLifetime(t *testing.T) {
+	c, block := newTestController(61), buildMessage(wire.KindBlock, 512<<10)
+	c.ChargeMessage(0, other, wire.KindBlock, len(block), Work{EngineTime: time.Minute})
+	sendBlocks := func(now time.Duration) (isPaused bool) {
+		for range 32 {
+			c.AdmitMessage(now, other, block)
+		}
+		return c.IsPaused(now, other)
+	}
+	if !sendBlocks(0) {
+		t.Error("the peer is not paused without a ticket")
+	}
+	if c.ChargeMessage(0, other, wire.KindTerm, 1, Work{IsCandidate: true}); sendBlocks(0) {
+		t.Error("the peer is paused just after its ticket")
+	}
+	if !sendBlocks(c.roster.Limits.BlockLifetime) {
+		t.Error("the peer is not paused one block lifetime after its ticket")
+	}
+}

@@ -7,6 +7,7 @@ import (
 	"github.com/hillcrest-clearing/quorate/internal/broadcast/catchup"
 	"github.com/hillcrest-clearing/quorate/internal/broadcast/chain"
 	"github.com/hillcrest-clearing/quorate/internal/broadcast/local"
+	"github.com/hillcrest-clearing/quorate/internal/wire"
 )
 
 // View reads the state of an Engine, as of its last input.
@@ -122,5 +123,7 @@ func (v View) GetLoad() local.Load { return v.roles.member.Load }
 // GetCycleTime returns the recent time from a block of the relay to its certificate.
 func (v View) GetCycleTime() time.Duration { return v.roles.member.CycleTime }
 
-// IsCandidate reports whether other members may follow member as the relay, although this one does not.
-func (v View) IsCandidate(member int) bool { return v.roles.election.IsCandidate(member) }
+// IsCandidate follows member's message of kind. It reports whether other members may follow or have followed member as the relay.
+func (v View) IsCandidate(member int, kind wire.Kind) bool {
+	return v.roles.election.IsCandidate(member, kind)
+}

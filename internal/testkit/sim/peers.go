@@ -218,7 +218,7 @@ func (l *peerLayer) processData(peer int, data []byte) {
 		countBefore := l.engine.GetCounters().DeliveredBatches
 		l.receiveMessage(peer, work.Message)
 		work.IsExposed, work.DeliveredCount = new(l.engine.IsExposed(peer)), int(l.engine.GetCounters().DeliveredBatches-countBefore)
-		work.CycleTime, work.IsCandidate = l.engine.GetCycleTime(), kind == wire.KindBlock && l.engine.IsCandidate(peer)
+		work.CycleTime, work.IsCandidate = l.engine.GetCycleTime(), l.engine.IsCandidate(peer, kind)
 		l.budgets.ChargeMessage(l.readCounter(), peer, kind, size, work)
 	})
 }
