@@ -52,9 +52,7 @@ on confirmations at arrival, so a leaf that gets the later block first rejects t
 `Relay.retrySender` charges each sender a second of its burst of six, and pauses it from the third failure on. The harm fades in a long
 term, and each change of relay renews it.
 
-**No fix was tried.** A voter could wait for the block of the certificate that a later block carries. That alone leaves the row without swaps.
-
-**Tests.** `TestValidBatchesOfFaultySendersAtMostDoubleTheLatency` and `TestSwappedBlocksAndFalseRejectionsDelayNoSender` are marked.
+[F613 is fixed](bug-F613-swapped-blocks.md), and [F612 is open](bug-F612-full-blocks.md).
 
 ## Ideas that were not run
 

@@ -119,7 +119,7 @@ func (v *productVoter) startVoter(disk productDisk) {
 	v.ledger.SetHolding(false)
 	v.voter = voting.NewVoter(v.state, voting.Ports{
 		IsVoting: func() bool { return true }, IsGroupRelay: func(int) bool { return false },
-		PassVote: func(_ int, vote *wire.Vote) { v.vote = vote },
+		PassVote: func(_ int, vote *wire.Vote) { v.vote = vote }, HasMissingDependency: v.ledger.HasMissingDependency,
 	})
 }
 

@@ -81,7 +81,9 @@ func newRoles(config Config, heads []evidence.Head, locks durable.Locks, now Now
 	r.reporter = rejoin.NewReporter(member, rejoin.ReporterPorts{
 		HasWaited: r.rejoin.HasWaited, GetStartedBy: r.rejoin.GetStartedBy, Summarize: merger.Summarize, GetLocks: r.state.GetCertified,
 	})
-	r.voter = voter.NewVoter(r.state, voter.Ports{IsVoting: r.isVoting, IsGroupRelay: r.isActingRelay, PassVote: r.passVote})
+	r.voter = voter.NewVoter(r.state, voter.Ports{
+		IsVoting: r.isVoting, IsGroupRelay: r.isActingRelay, HasMissingDependency: r.ledger.HasMissingDependency, PassVote: r.passVote,
+	})
 	r.election = election.New(member, election.Ports{
 		Lottery: config.Lottery, CanVote: r.canVote, MayDraw: r.canRelay, IsExposed: r.isExposed,
 		AskWitnesses: func(asksAll bool) []evidence.Entry { return r.sender.AskWitnesses(asksAll) },

@@ -50,6 +50,8 @@ type submissions struct {
 	pausedUntil time.Duration
 	// failedHead is that of the last fresh link that voters have rejected.
 	failedHead evidence.Head
+	// freeRetryHeight is one above the delivered height at the last retry that was not charged.
+	freeRetryHeight uint64
 	// keepsTurn is true if the sender precedes the others of its class. keptHeight is that of the last link for which it has.
 	keepsTurn  bool
 	keptHeight uint64

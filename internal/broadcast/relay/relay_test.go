@@ -40,6 +40,8 @@ func newSuccessor(t *testing.T, memberCount int) *testedRelay {
 		IsVoting:     func() bool { return true },
 		IsGroupRelay: func(member int) bool { return member == roletest.Self && r.isGroupRelay },
 		PassVote:     func(_ int, vote *wire.Vote) { r.HandleVote(vote) },
+
+		HasMissingDependency: r.ledger.HasMissingDependency,
 	})
 	r.Relay = New(r.Member, Ports{
 		Chains: r.state, Voter: r.voter, AbsorbLinks: r.ledger.AbsorbLinks, ReleaseStream: r.ledger.ReleaseStream,

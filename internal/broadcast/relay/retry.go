@@ -55,7 +55,7 @@ func (r *Relay) retryFailedItems(closed *tally) {
 // retrySender queues sender's rejected entries and its confirmation again, within its budget.
 func (r *Relay) retrySender(sender int, entries []evidence.Entry, hasQuorum bool) {
 	// A block without a quorum shows no missing lock, and the network may be the cause.
-	if hasQuorum {
+	if hasQuorum && !r.tryTakeFreeRetry(sender) {
 		if !r.isInHandover() {
 			r.queue.pauseRetries(sender)
 		}
@@ -70,6 +70,23 @@ func (r *Relay) retrySender(sender int, entries []evidence.Entry, hasQuorum bool
 		}
 	}
 	r.QueueConfirmation(sender)
+}
+
+// tryTakeFreeRetry allows one retry without locks for each delivery of sender, if all its locks are from this relay.
+// The voters get those from this relay's own blocks, so the likely cause of the failure is a late block, and not the sender.
+func (r *Relay) tryTakeFreeRetry(sender int) bool {
+	queued, locks := &r.queue.senders[sender], r.ports.Chains.GetCertified(sender)
+	isForeign := func(lock evidence.Delivery) bool {
+		return lock.Certificate != nil && lock.Certificate.Relay != r.member.Self
+	}
+	height := r.ports.Chains.GetHead(sender).Height - uint64(len(locks)) + 1
+	// On slow links the voters do not wait for a late block.
+	isEligible := r.isGroupRelay && !r.isInHandover() && r.member.SpreadTime == 0
+	if !isEligible || height <= queued.freeRetryHeight || slices.ContainsFunc(locks, isForeign) {
+		return false
+	}
+	queued.freeRetryHeight = height
+	return true
 }
 
 // keepTurnUnlessRejected takes a failed item of closed. A fresh link keeps its turn if the block has expired or missed its stamp.

@@ -183,3 +183,16 @@ func TestRetriesOutlastThePauseOfAVoter(t *testing.T) {
 	roletest.RequireBetween(t, "count of blocks in the pause", len(r.rejectBlocks(r.Member.GetStepTimeout())), 1, 3)
 	roletest.RequireLinks(t, "locks after the pause", r.rejectBlocks(r.Member.GetStepTimeout())[0].Locks, link)
 }
+
+func TestFirstRetryOfThisRelaysLockIsNotCharged(t *testing.T) {
+	r := startRelay(t, 4)
+	r.submit(r.buildBatches(roletest.Sender, 1, 1)...)
+	r.certify(r.takeBlock())
+	for _, expectedLockCount := range []int{0, 0, 1} {
+		block := r.takeBlock()
+		roletest.RequireEqual(t, "count of attached locks", len(block.Locks), expectedLockCount)
+		isCharged := r.queue.repeatRates[roletest.Sender].GetDebt(r.Member.Now.Counter) > 0
+		roletest.RequireEqual(t, "charge", isCharged, expectedLockCount > 0)
+		r.rejectItems(block, func(int) bool { return true })
+	}
+}

@@ -86,6 +86,8 @@ func (n *testedNode) restart() {
 		IsVoting:     func() bool { return n.isVoting },
 		IsGroupRelay: func(member int) bool { return member == roletest.Relay },
 		PassVote:     func(_ int, vote *wire.Vote) { n.votes = append(n.votes, vote) },
+
+		HasMissingDependency: n.ledger.HasMissingDependency,
 	})
 	chains := make([][]evidence.Delivery, len(n.heads))
 	for _, lock := range n.locks.Certified {

@@ -17,6 +17,8 @@ type Ports struct {
 	IsVoting func() bool
 	// IsGroupRelay reports whether member relays for all senders.
 	IsGroupRelay func(member int) bool
+	// HasMissingDependency reports whether block depends on a block or certificate of its relay that has not arrived.
+	HasMissingDependency func(block *wire.Block) bool
 	// PassVote takes a vote for relay once its locks are on disk.
 	PassVote func(relay int, vote *wire.Vote)
 }
@@ -49,8 +51,10 @@ type pendingVote struct {
 	vote  evidence.Vote
 	// dueAt is the block's round, or the end of a confirmed link's stamp if that is later.
 	// A bulletin that is published after the delivery of another thus has the later interval.
-	dueAt    evidence.Time
-	isSynced bool
+	dueAt evidence.Time
+	// deferredUntil is 0 once startVote has run. Until then the block counts as not yet arrived.
+	deferredUntil time.Duration
+	isSynced      bool
 	// awaitsSample is true until the source has given sourceLatest, a bound on the time at the counter value arrivedAt, or has failed to.
 	awaitsSample bool
 	sourceLatest evidence.Time
@@ -84,8 +88,20 @@ func (v *Voter) HandleBlock(block *wire.Block) {
 	if !v.CanVote(block.Round) {
 		return
 	}
-	member := v.state.member
-	added := &pendingVote{block: block, vote: evidence.Vote{Voter: member.Self, Interval: member.Now.Time}, dueAt: block.Round}
+	member, added := v.state.member, &pendingVote{block: block}
+	v.limitPendingVotes(block.Header.Relay)
+	if v.pending = append(v.pending, added); member.SpreadTime == 0 && v.ports.HasMissingDependency(block) {
+		// A rejection would fail every item that the faulty voters also reject. On slow links the wait could outlast the block.
+		added.deferredUntil = member.Now.Counter + member.RelayTimeout/2
+	} else {
+		v.startVote(added)
+	}
+}
+
+// startVote takes the time of added, and decides on its confirmations.
+func (v *Voter) startVote(added *pendingVote) {
+	member, block := v.state.member, added.block
+	added.vote, added.dueAt, added.deferredUntil = evidence.Vote{Voter: member.Self, Interval: member.Now.Time}, block.Round, 0
 	for index, confirmation := range block.Confirmations {
 		if !v.acceptsConfirmation(confirmation) {
 			v.rejectItem(added, len(block.Proposed)+len(block.Repetitions)+index)
@@ -99,8 +115,6 @@ func (v *Voter) HandleBlock(block *wire.Block) {
 	if member.Now.IsSourceResponsive {
 		added.awaitsSample, added.arrivedAt, v.needsSample = true, member.Now.Counter, true
 	}
-	v.limitPendingVotes(block.Header.Relay)
-	v.pending = append(v.pending, added)
 	v.state.writes.RunAfterSync(func() { added.isSynced = true })
 }
 
@@ -150,6 +164,16 @@ func (v *Voter) Run() {
 	v.deadline = local.Never
 	v.pushReplacements()
 	v.pending = slices.DeleteFunc(v.pending, func(pending *pendingVote) bool {
+		if pending.deferredUntil != 0 {
+			if now.Counter < pending.deferredUntil && v.ports.HasMissingDependency(pending.block) {
+				v.deadline = min(v.deadline, pending.deferredUntil)
+				return false
+			}
+			if !v.CanVote(pending.block.Round) {
+				return true
+			}
+			v.startVote(pending)
+		}
 		switch remaining := time.Duration(pending.dueAt - now.Time.Earliest); {
 		case !pending.isSynced || pending.awaitsSample:
 			return false

@@ -1,12 +1,10 @@
 package sim
 
 import (
-	"fmt"
 	"slices"
 	"testing"
 	"time"
 
-	"github.com/hillcrest-clearing/quorate/internal/testkit/knownbug"
 	"github.com/hillcrest-clearing/quorate/internal/wire"
 )
 
@@ -94,9 +92,7 @@ func TestSwappedBlocksAndFalseRejectionsDelayNoSender(t *testing.T) {
 		}
 		return true
 	}
-	var violation error
 	if longest := measureLongestDelivery(); longest > maxFactor*usual {
-		violation = fmt.Errorf("the longest delivery takes %s, expected at most %d times the %s without swaps", longest, maxFactor, usual)
+		t.Errorf("the longest delivery takes %s, expected at most %d times the %s without swaps", longest, maxFactor, usual)
 	}
-	knownbug.ExpectFailure(t, "F613", violation)
 }
