@@ -83,7 +83,9 @@ type fixedElection struct{ witness.Election }
 
 func (fixedElection) GetWitnessedRelay() int { return roletest.Relay }
 
-func (fixedElection) GetWitnessTimeouts([]evidence.Entry) (_, _, _ time.Duration) {
+func (fixedElection) ReportOmittedBulk(int) {}
+
+func (fixedElection) GetWitnessTimeouts([]evidence.Entry, int64) (_, _, _ time.Duration) {
 	return time.Hour, time.Second, time.Second
 }
 

@@ -62,8 +62,9 @@ func (w *wait) computeDeadline(allowance, maxLength, maxExcess time.Duration) ti
 type monitor struct {
 	member *local.Member
 	// cycle runs from a block or a certificate of the relay to the certificate that it owes. All members see the same cycles.
-	// step runs from one certificate of a small batch of this member, or from its submission, to the next.
+	// step runs from one certificate of a batch of this member, or from its submission, to the next.
 	cycle, step wait
+	flight      flight
 	// cycleSum and cycleCount are those of the current term, after its warm-up.
 	cycleSum, cycleCount time.Duration
 	// lastCycleAt is when the last cycle ended, and lastLongCycleAt the last long one.
@@ -252,7 +253,7 @@ func (m *monitor) isRelaySilent() bool {
 
 // getStepDeadline counts cycles: a long one adds only the usual length to the step, since all members judge the rest.
 func (m *monitor) getStepDeadline() time.Duration {
-	deadline := m.step.computeDeadline(m.getStepAllowance(), local.Never, m.getMaxExcess())
+	deadline := m.step.computeDeadline(m.getFlightAllowance(), local.Never, m.getMaxExcess())
 	if m.cycle.isRunning() && deadline > m.cycle.startedAt+m.getUsualCycle() {
 		return max(deadline, m.getCycleDeadline())
 	}
@@ -308,7 +309,7 @@ func (m *monitor) finishCycle() {
 
 func (m *monitor) finishStep() {
 	if m.step.isRunning() {
-		m.step.finish(m.member.Now.Counter, m.getStepAllowance())
+		m.step.finish(m.member.Now.Counter, m.getFlightAllowance())
 	}
 }
 

@@ -17,6 +17,10 @@ const changeInterval, changeBurst = 10 * time.Second, 4
 // Over f/2 omitted senders together end further terms: for each sender, one in each senderChangeInterval, after senderChangeBurst.
 const senderChangeInterval, senderChangeBurst = time.Minute, 2
 
+// A sender that relays for itself cannot carry bulk data. So one with omitted bulk entries suffices
+// for such a further term, once that has lasted for minTermFactor times the limit of a wait.
+const minTermFactor = 16
+
 // omissions is what a member knows of a relay that serves only some senders.
 type omissions struct {
 	// isOmitted is true while this member complains as a sender. isOmissionDeferred is true while that waits for the result of a probe.
@@ -32,6 +36,8 @@ type omissions struct {
 	changes          ratelimit.Bucket
 	// omittedSenders are those that this member has reported in this term, within their budgets.
 	omittedSenders []int
+	// bulkSenders are those of omittedSenders whose entries were bulk data.
+	bulkSenders []int
 	// senderChanges is indexed by sender. The faulty members can empty changes, but not the budget of an honest sender.
 	senderChanges []ratelimit.Bucket
 }
@@ -59,7 +65,7 @@ func (e *Election) ReportOmission() {
 	e.terms.sendComplaint()
 	var witnessTime time.Duration
 	if member.SpreadTime == 0 {
-		allowance, _, maxExcess := e.GetWitnessTimeouts(e.ports.AskWitnesses(e.hasReported))
+		allowance, _, maxExcess := e.GetWitnessTimeouts(e.ports.AskWitnesses(e.hasReported), e.monitor.flight.initialRelayedBytes)
 		if witnessTime = allowance + maxExcess; !e.hasReported {
 			witnessTime += e.monitor.getStepAllowance() + e.monitor.getMaxExcess()
 		}
@@ -91,13 +97,13 @@ func (e *Election) GetWitnessedRelay() int {
 }
 
 // GetWitnessTimeouts returns the time that the delivery of entries may take, the usual cycle, and the sum of
-// excesses that fails a relay. A block takes only some of a sender's small batches, and bulk data waits for its turn.
-func (e *Election) GetWitnessTimeouts(entries []evidence.Entry) (allowance, cycle, maxExcess time.Duration) {
+// excesses that fails a relay. A block takes only some of a sender's small batches. initialRelayedBytes is
+// Load.RelayedBytes at the start of the wait. Their effect is bounded, since a faulty relay can fill its blocks for ever.
+func (e *Election) GetWitnessTimeouts(entries []evidence.Entry, initialRelayedBytes int64) (allowance, cycle, maxExcess time.Duration) {
 	cycle = e.monitor.getUsualCycle()
 	allowance = e.monitor.getStepAllowance() + time.Duration(1+len(entries)/chain.SmallBatchesPerTurn)*cycle
-	if chain.SumEntrySizes(entries) >= chain.BulkBatchSize {
-		allowance += e.member.Timing.AnswerWindow / 4
-	}
+	queueTime := e.monitor.computeQueueTime(flight{size: chain.SumEntrySizes(entries), initialRelayedBytes: initialRelayedBytes})
+	allowance += min(queueTime, e.member.Timing.AnswerWindow/4)
 	return allowance, cycle, max(e.monitor.getLimit(), e.member.StallTolerance)
 }
 
@@ -111,10 +117,32 @@ func (e *Election) ReportOmittedSender(sender int) {
 	e.complainForSenders()
 }
 
+// ReportOmittedBulk follows ReportOmittedSender if the entries were bulk data.
+func (e *Election) ReportOmittedBulk(sender int) {
+	if slices.Contains(e.omittedSenders, sender) && !slices.Contains(e.bulkSenders, sender) {
+		e.bulkSenders = append(e.bulkSenders, sender)
+	}
+	e.complainForSenders()
+}
+
+// listPayingSenders returns the senders whose budgets justify a change beyond the common budget, or nil.
+func (e *Election) listPayingSenders() []int {
+	switch {
+	case len(e.omittedSenders) > e.member.Roster.GetFaultBound()/2:
+		return e.omittedSenders
+	case len(e.bulkSenders) > 0 && e.member.Now.Counter-e.startedAt >= minTermFactor*e.monitor.getLimit():
+		return e.bulkSenders[:1]
+	}
+	return nil
+}
+
+func (e *Election) hasChangeBudget() bool {
+	return e.changes.GetAvailable(e.member.Now.Counter, changeBurst*changeInterval) >= changeInterval
+}
+
 // complainForSenders complains for a whole changeInterval. A relay that delays one sender meets other witnesses with each batch.
 func (e *Election) complainForSenders() {
-	hasBudget := e.changes.GetAvailable(e.member.Now.Counter, changeBurst*changeInterval) >= changeInterval
-	if e.hasOmittedSender && (hasBudget || len(e.omittedSenders) > e.member.Roster.GetFaultBound()/2) {
+	if e.hasOmittedSender && (e.hasChangeBudget() || e.listPayingSenders() != nil) {
 		e.hasOmittedSender, e.terms.complainsUntil = false, e.member.Now.Counter+changeInterval
 		e.terms.sendComplaint()
 	}
@@ -122,12 +150,15 @@ func (e *Election) complainForSenders() {
 
 // resetOmissions follows the end of a term. It charges a change for which others have complained, unless this member
 // has its own cause. The faulty members need only some of the witnesses, so the budgets of all must empty together.
+// The senders pay only for the changes beyond that budget.
 func (e *Election) resetOmissions(wasFruitless bool) {
+	if !e.hasChangeBudget() {
+		for _, sender := range e.listPayingSenders() {
+			e.senderChanges[sender].Charge(e.member.Now.Counter, senderChangeInterval)
+		}
+	}
 	if e.term != 0 && !e.hasFailed && !e.isOmitted {
 		chargeWithinBurst(&e.changes, e.member.Now.Counter, changeInterval, changeBurst)
-	}
-	for _, sender := range e.omittedSenders {
-		e.senderChanges[sender].Charge(e.member.Now.Counter, senderChangeInterval)
 	}
 	if !wasFruitless {
 		e.fallbackAt = local.Never

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/hillcrest-clearing/quorate/internal/broadcast/chain"
 	"github.com/hillcrest-clearing/quorate/internal/broadcast/roletest"
 )
 
@@ -32,6 +33,49 @@ func TestManyOmittedSendersEndOnlyAFewTermsBeyondTheBudget(t *testing.T) {
 		}
 		e.requireRequest(count < senderChangeBurst)
 		e.electAnother()
+	}
+}
+
+func TestOmittedBulkEndsOnlyAFewMatureTermsBeyondTheBudget(t *testing.T) {
+	e := startElection(t)
+	for range changeBurst {
+		e.ReportOmittedSender(roletest.Sender)
+		e.electAnother()
+	}
+	for count := range senderChangeBurst + 1 {
+		e.ReportOmittedSender(roletest.Sender)
+		e.ReportOmittedBulk(roletest.Sender)
+		e.update()
+		e.requireRequest(false)
+		e.runFor(time.Second)
+		e.requireRequest(count < senderChangeBurst)
+		e.electAnother()
+	}
+}
+
+func TestBulkFlightIsLateUnlessTheBlocksAreFull(t *testing.T) {
+	const cycle, fullBlockBytes = 10 * time.Millisecond, 512 << 10
+	for name, test := range map[string]struct {
+		flightSize, blockSize int64
+		isLate                bool
+	}{
+		"bulk beside small blocks": {chain.BulkBatchSize, 16 << 10, true},
+		"bulk beside full blocks":  {chain.BulkBatchSize, fullBlockBytes, false},
+		"small beside full blocks": {1, fullBlockBytes, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			e := startElection(t)
+			e.RecordFlight(test.flightSize)
+			e.RecordStep(true)
+			for range 30 {
+				e.Member.Load.RecordBlock(test.blockSize)
+				e.HandleBlock(roletest.Relay)
+				e.runFor(cycle)
+				e.HandleCertificate(roletest.Relay, false)
+				e.update()
+			}
+			roletest.RequireEqual(t, "submission to witnesses", e.askCount > 0, test.isLate)
+		})
 	}
 }
 

@@ -15,6 +15,8 @@ type Load struct {
 	LinkDelay time.Duration
 	// BlockBytes is the size of the group relay's largest recent block.
 	BlockBytes int64
+	// RelayedBytes is the sum of the sizes of all blocks of the group's relays.
+	RelayedBytes int64
 }
 
 // GetHostDelay returns the time that a host as busy as this one can add to a step.
@@ -26,7 +28,9 @@ func (l Load) GetBlockDelay() time.Duration {
 }
 
 // RecordBlock takes the size of a block of the group's relay.
-func (l *Load) RecordBlock(size int64) { l.BlockBytes = max(size, l.BlockBytes-l.BlockBytes/4) }
+func (l *Load) RecordBlock(size int64) {
+	l.BlockBytes, l.RelayedBytes = max(size, l.BlockBytes-l.BlockBytes/4), l.RelayedBytes+size
+}
 
 // RecordWaits takes the time by which the next tick is overdue, and the age of the running write or 0.
 func (m *Member) RecordWaits(timerDelay, writeAge time.Duration) {

@@ -20,7 +20,9 @@ type Chains interface {
 
 // Election is told how the relay serves this member.
 type Election interface {
-	// RecordStep ends the wait for one certificate of a small batch, and starts the next if isWaiting.
+	// RecordFlight precedes the first step of a batch. size includes the undelivered batches before it.
+	RecordFlight(size int64)
+	// RecordStep ends the wait for one certificate of a batch, and starts the next if isWaiting.
 	RecordStep(isWaiting bool)
 	ReportOmission()
 	WithdrawOmission()
@@ -157,14 +159,18 @@ func (s *Sender) Propose(incarnation uint64, payload []byte, summary evidence.Pa
 
 func (s *Sender) startProposal(subject evidence.Entry) {
 	s.member.Roster.SignEntry(subject, s.member.Signer)
-	started := &proposal{subject: subject, proposedAt: s.member.Now.Counter}
-	s.proposals = append(s.proposals, started)
-	// Bulk data waits for its turn, and an opening entry may be refused, so neither says anything about the relay.
-	if s.timed == nil && s.isOpen && sumFlightBytes(s.proposals) < chain.BulkBatchSize {
-		s.timed = started
+	s.proposals = append(s.proposals, &proposal{subject: subject, proposedAt: s.member.Now.Counter})
+	s.startWait()
+	s.submitter.submitProposals()
+}
+
+// startWait times the last proposal, unless one is timed or all are locked. An opening entry may be refused, so it says nothing about the relay.
+func (s *Sender) startWait() {
+	if s.timed == nil && s.isOpen && len(s.submitter.listUnlocked()) > 0 {
+		s.timed = s.proposals[len(s.proposals)-1]
+		s.ports.Election.RecordFlight(sumFlightBytes(s.proposals))
 		s.ports.Election.RecordStep(true)
 	}
-	s.submitter.submitProposals()
 }
 
 // SetRelay follows each change of the group's relay.
@@ -276,6 +282,7 @@ func (s *Sender) abandonIncarnation() {
 func (s *Sender) Tick() {
 	if s.leadTime.tick(); s.isOpen {
 		s.window.tick(s.proposals)
+		s.startWait()
 	}
 	s.submitter.submitProposals()
 	if s.opening == nil || s.opener.isRequired || s.isBlocked() {

@@ -25,6 +25,8 @@ type testedSender struct {
 	dropped                  []*evidence.Batch
 }
 
+func (*testedSender) RecordFlight(int64) {}
+
 func (s *testedSender) RecordStep(isWaiting bool) { s.isWaiting = isWaiting }
 func (s *testedSender) WithdrawOmission()         { s.isLeftOmitted = false }
 func (s *testedSender) ReportOmission()           { s.omissionCount++ }
@@ -199,16 +201,19 @@ func TestWindowShrinksWithLateDeliveriesAndGrowsWithPromptOnes(t *testing.T) {
 	roletest.RequireBetween(t, "target size with prompt deliveries", run(1), initialSize/2, initialSize)
 }
 
-func TestOnlySmallBatchesTimeTheRelay(t *testing.T) {
+func TestBatchesOfEverySizeTimeTheRelay(t *testing.T) {
 	s, _ := startSender(t)
 	bulk := s.lock(s.propose(chain.BulkBatchSize))
-	roletest.RequireEqual(t, "wait for a bulk batch", s.isWaiting, false)
+	roletest.RequireEqual(t, "wait for a bulk batch", s.isWaiting, true)
 	s.deliver(bulk)
+	roletest.RequireEqual(t, "wait without a batch", s.isWaiting, false)
 	timed := s.lock(s.propose(1))
 	s.propose(1)
 	roletest.RequireEqual(t, "wait for a small batch", s.isWaiting, true)
 	s.deliver(timed)
 	roletest.RequireEqual(t, "wait after its delivery", s.isWaiting, false)
+	s.Tick()
+	roletest.RequireEqual(t, "wait for the batch behind it", s.isWaiting, true)
 }
 
 func TestRetriesBackOffAndEscalate(t *testing.T) {

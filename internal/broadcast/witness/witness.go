@@ -36,8 +36,11 @@ type Election interface {
 	// GetWitnessedRelay returns the relay, or local.NoMember while this member cannot judge it.
 	GetWitnessedRelay() int
 	// GetWitnessTimeouts returns the time that the delivery of entries may take, the usual cycle, and the greatest sum of excesses.
-	GetWitnessTimeouts(entries []evidence.Entry) (allowance, cycle, maxExcess time.Duration)
+	// initialRelayedBytes is Load.RelayedBytes at the start of the wait.
+	GetWitnessTimeouts(entries []evidence.Entry, initialRelayedBytes int64) (allowance, cycle, maxExcess time.Duration)
 	ReportOmittedSender(sender int)
+	// ReportOmittedBulk follows ReportOmittedSender if the entries were bulk data.
+	ReportOmittedBulk(sender int)
 }
 
 // Ports are the other roles that a Witness uses.
@@ -55,6 +58,8 @@ type wait struct {
 	entries    []evidence.Entry
 	startedAt  time.Duration
 	isRepeated bool
+	// initialRelayedBytes is Load.RelayedBytes at the forwarding.
+	initialRelayedBytes int64
 }
 
 // Witness times the relay on behalf of other senders.
@@ -103,7 +108,8 @@ func (w *Witness) HandleSubmit(sender int, entries []evidence.Entry) {
 		return
 	}
 	if !slices.ContainsFunc(w.waits, func(other *wait) bool { return other.sender == sender }) {
-		w.waits, w.deadline = append(w.waits, &wait{sender: sender, entries: entries, startedAt: w.member.Now.Counter}), 0
+		started := &wait{sender: sender, entries: entries, startedAt: w.member.Now.Counter, initialRelayedBytes: w.member.Load.RelayedBytes}
+		w.waits, w.deadline = append(w.waits, started), 0
 	}
 }
 
@@ -192,7 +198,7 @@ func (w *Witness) Run() {
 // more, to which the relay can reply with a self-proposal that it has learned of meanwhile.
 func (w *Witness) advanceWait(relay int, running *wait) (hasEnded bool) {
 	now, excess := w.member.Now.Counter, &w.excesses[running.sender]
-	allowance, cycle, maxExcess := w.ports.Election.GetWitnessTimeouts(running.entries)
+	allowance, cycle, maxExcess := w.ports.Election.GetWitnessTimeouts(running.entries, running.initialRelayedBytes)
 	if w.isDelivered(running) {
 		*excess = min(max(0, *excess+max(now-running.startedAt-allowance, -cycle)), maxExcess)
 		return true
@@ -209,6 +215,9 @@ func (w *Witness) advanceWait(relay int, running *wait) (hasEnded bool) {
 		w.deadline = min(w.deadline, dueAt)
 	} else if len(w.selectOutstanding(relay, running.sender, running.entries)) > 0 {
 		w.ports.Election.ReportOmittedSender(running.sender)
+		if chain.SumEntrySizes(running.entries) >= chain.BulkBatchSize {
+			w.ports.Election.ReportOmittedBulk(running.sender)
+		}
 	}
 	return now >= dueAt
 }

@@ -19,15 +19,16 @@ type testedWitness struct {
 	*Witness
 	ledger *voter.Ledger
 	// root is the delivered opening entry of roletest.Sender.
-	root        *evidence.Link
-	reportCount int
+	root                         *evidence.Link
+	reportCount, bulkReportCount int
 }
 
-func (*testedWitness) GetWitnessTimeouts([]evidence.Entry) (_, _, _ time.Duration) {
+func (*testedWitness) GetWitnessTimeouts([]evidence.Entry, int64) (_, _, _ time.Duration) {
 	return allowance, cycle, maxExcess
 }
 
 func (*testedWitness) GetWitnessedRelay() int                             { return roletest.Relay }
+func (w *testedWitness) ReportOmittedBulk(int)                            { w.bulkReportCount++ }
 func (w *testedWitness) ReportOmittedSender(int)                          { w.reportCount++ }
 func (*testedWitness) HandleLocked(*evidence.Link, *evidence.Certificate) {}
 func (w *testedWitness) HandleConfirmed(*evidence.Link)                   { w.HandleDelivery() }
@@ -88,8 +89,17 @@ func TestOnlyADelayWithoutAnotherCauseIsReported(t *testing.T) {
 			roletest.RequireEqual(t, "count of early reports", w.reportCount, 0)
 			w.RunTicks(time.Second, w.Run)
 			roletest.RequireEqual(t, "report count", w.reportCount, test.expectedCount)
+			roletest.RequireEqual(t, "count of bulk reports", w.bulkReportCount, 0)
 		})
 	}
+}
+
+func TestOverdueBulkEntriesAreReportedAsSuch(t *testing.T) {
+	w := startWitness(t)
+	w.submit(w.BuildBatchLinks(w.root, 1, chain.BulkBatchSize)[0])
+	w.RunTicks(time.Second, w.Run)
+	roletest.RequireEqual(t, "report count", w.reportCount, 1)
+	roletest.RequireEqual(t, "count of bulk reports", w.bulkReportCount, 1)
 }
 
 func TestEntriesThatCanGetNoEchoAreNotForwarded(t *testing.T) {

@@ -8,33 +8,62 @@ import (
 	"testing"
 	"time"
 
+	"github.com/hillcrest-clearing/quorate/evidence"
 	"github.com/hillcrest-clearing/quorate/internal/broadcast/chain"
 	"github.com/hillcrest-clearing/quorate/internal/testkit/knownbug"
 	"github.com/hillcrest-clearing/quorate/internal/wire"
 )
 
+// Each relay holds the batches until it is replaced. The last two terms exceed the witnesses' budget of changes.
 func TestRelayThatHoldsBulkBatchesIsReplaced(t *testing.T) {
 	t.Parallel()
-	const holdTime, batchCount = 880 * time.Millisecond, 5
+	const holdTime, termCount = 880 * time.Millisecond, 6
 	s := startSimulationWithLifetime(13, referenceLifetime)
-	relay := s.getRelayHost()
-	s.dropsMessage = func(from *host, to int, message wire.Message) bool {
-		submit, isSubmit := message.(*wire.Submit)
-		isHeld := isSubmit && to == relay.member && chain.SumEntrySizes(submit.Entries) >= chain.BulkBatchSize
-		if isHeld {
-			relay.process.schedule(holdTime, func() { relay.process.receiveMessage(from.member, submit) })
+	for term := range termCount {
+		relay := s.getRelayHost()
+		s.dropsMessage = func(from *host, to int, message wire.Message) bool {
+			submit, isSubmit := message.(*wire.Submit)
+			isHeld := isSubmit && to == relay.member && s.getRelayHost() == relay && chain.SumEntrySizes(submit.Entries) >= chain.BulkBatchSize
+			if isHeld {
+				relay.process.schedule(holdTime, func() { relay.process.receiveMessage(from.member, submit) })
+			}
+			return isHeld
 		}
-		return isHeld
+		sender := s.hosts[(relay.member+1)%len(s.hosts)]
+		initialCount := sender.getCounters().TermChanges
+		s.runFor(500 * time.Millisecond)
+		delay := s.measureDelivery(t, sender, chain.BulkBatchSize)
+		if changeCount := sender.getCounters().TermChanges - initialCount; delay > holdTime*2/3 || changeCount == 0 {
+			t.Fatalf("term %d: the batch takes %s with %d changes of relay, expected at most %s with a change", term, delay, changeCount, holdTime*2/3)
+		}
 	}
-	var delay time.Duration
+}
+
+// The faulty members keep their windows full of the largest bodies, so an honest bulk batch waits for its turn.
+func TestRelayWithAFullBulkClassIsNotBlamed(t *testing.T) {
+	t.Parallel()
+	const batchCount = 3
+	f, _ := startFailoverTrial(t)
+	body, relay := make([]byte, evidence.MaxBodySize), f.getRelayHost()
+	f.scheduleRepeatedly(5*time.Millisecond, func() bool {
+		for _, h := range f.hosts {
+			if !slices.Contains(f.senders, h) && h != relay && h.process.engine.GetWindow().MaxSize > len(body) {
+				h.publish(body)
+			}
+		}
+		return true
+	})
+	f.runFor(200 * time.Millisecond)
+	sender := f.senders[len(f.senders)-1]
+	f.dropsMessage = func(from *host, to int, message wire.Message) bool {
+		if from == sender && isSubmitOf(sender, from, message) && to != sender.process.engine.GetRelays().Current {
+			t.Fatalf("%s asks the witness %d, expected no report of the honest relay", sender, to)
+		}
+		return false
+	}
 	for range batchCount {
-		delay = s.measureDelivery(t, s.hosts[(relay.member+1)%len(s.hosts)], chain.BulkBatchSize)
+		f.measureDelivery(t, sender, chain.BulkBatchSize)
 	}
-	var violation error
-	if delay >= holdTime {
-		violation = fmt.Errorf("batch %d takes %s, expected less than the hold time of %s", batchCount, delay, holdTime)
-	}
-	knownbug.ExpectFailure(t, "F611", violation)
 }
 
 // The faulty members keep their windows full of batches just below chain.BulkBatchSize.

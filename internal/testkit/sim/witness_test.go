@@ -28,7 +28,7 @@ func (s *simulation) measureDelivery(t *testing.T, sender *host, size int) time.
 
 // The faulty members never complain.
 func TestCensorOfOneSenderIsReplaced(t *testing.T) {
-	for size, limit := range map[int]time.Duration{4: 300 * time.Millisecond, evidence.MaxBodySize: 3 * time.Second} {
+	for size, limit := range map[int]time.Duration{4: 300 * time.Millisecond, evidence.MaxBodySize: 500 * time.Millisecond} {
 		s := startSimulationWithLifetime(13, referenceLifetime)
 		faulty, honest := s.listNextRelays(s.roster.GetFaultBound())
 		s.dropsMessage = func(from *host, to int, message wire.Message) bool {
