@@ -50,8 +50,8 @@ The other 21 see the same in both. An acknowledgment in the victims' votes does 
 Terms that rotate by rule give the liars a third of the time, where they now need a change to get a draw. A minimal term length that doubles with each claim gives them the same third.
 If an accusation spends its accuser, ten liars can spend ten honest members, and the other ten then censor those. None was built.
 
-**Still open.** A sender times no flight of 32 KiB or more, so it reports only at its second repetition, after about 1 s. That probably explains the runs below with a first second of over 1,000.
-A witness also allows such an entry 0.5 s more.
+**Fixed as [F611](bug-F611-held-bulk-batches.md).** A sender timed no flight of 32 KiB or more, so it reported only at its second repetition, after about 1 s. That probably explains the runs below with a first second of over 1,000.
+A witness also allowed such an entry 0.5 s more.
 
 Not built: choosing witnesses among the members that do not complain, of which the liars are then the majority; and a lower threshold, which lets the liars end honest terms.
 

@@ -164,7 +164,8 @@ func (s *Sender) startProposal(subject evidence.Entry) {
 	s.submitter.submitProposals()
 }
 
-// startWait times the last proposal, unless one is timed or all are locked. An opening entry may be refused, so it says nothing about the relay.
+// startWait times the last proposal, unless one is timed or all are locked.
+// An opening entry may be refused, so it says nothing about the relay.
 func (s *Sender) startWait() {
 	if s.timed == nil && s.isOpen && len(s.submitter.listUnlocked()) > 0 {
 		s.timed = s.proposals[len(s.proposals)-1]

@@ -23,7 +23,8 @@ func TestRelayThatHoldsBulkBatchesIsReplaced(t *testing.T) {
 		relay := s.getRelayHost()
 		s.dropsMessage = func(from *host, to int, message wire.Message) bool {
 			submit, isSubmit := message.(*wire.Submit)
-			isHeld := isSubmit && to == relay.member && s.getRelayHost() == relay && chain.SumEntrySizes(submit.Entries) >= chain.BulkBatchSize
+			isInTerm := to == relay.member && s.getRelayHost() == relay
+			isHeld := isSubmit && isInTerm && chain.SumEntrySizes(submit.Entries) >= chain.BulkBatchSize
 			if isHeld {
 				relay.process.schedule(holdTime, func() { relay.process.receiveMessage(from.member, submit) })
 			}
@@ -34,7 +35,7 @@ func TestRelayThatHoldsBulkBatchesIsReplaced(t *testing.T) {
 		s.runFor(500 * time.Millisecond)
 		delay := s.measureDelivery(t, sender, chain.BulkBatchSize)
 		if changeCount := sender.getCounters().TermChanges - initialCount; delay > holdTime*2/3 || changeCount == 0 {
-			t.Fatalf("term %d: the batch takes %s with %d changes of relay, expected at most %s with a change", term, delay, changeCount, holdTime*2/3)
+			t.Fatalf("term %d: delay %s with %d changes, expected at most %s with a change", term, delay, changeCount, holdTime*2/3)
 		}
 	}
 }

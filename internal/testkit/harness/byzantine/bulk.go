@@ -11,7 +11,7 @@ import (
 )
 
 // holdBulkBatches relays at full speed, but delays each batch from chain.BulkBatchSize on, and thus its sender's later ones.
-// A sender does not time such a batch, and reports it at its second repetition, after half of a block lifetime.
+// The delay is just below half of a block lifetime, after which even full blocks no longer excuse it.
 func holdBulkBatches(m *member) {
 	delay := m.roster.Limits.BlockLifetime * 44 / 100
 	handleSubmit := func(peer int, data []byte) { _ = m.handle(peer, data) } // An invalid message is dropped.
