@@ -22,9 +22,9 @@ func (e *Election) RecordFlight(size int64) {
 // computeQueueTime returns the time by which an honest relay may delay timed beyond an empty batch. It leaves bulk data
 // queued only while its blocks are full, so only the bytes that it has relayed meanwhile justify a wait for a turn.
 func (m *monitor) computeQueueTime(timed flight) time.Duration {
-	// A relay with queued bulk data averages about fullBlockBytes or more, unless a block takes the links AnswerWindow/16.
+	// A relay with queued bulk data raises its limit to twice fullBlockBytes, unless a block takes the links AnswerWindow/16.
 	// A flight counts transferFactor times, for its upload and for the blocks that it makes longer than usual.
-	const fullBlockBytes, transferFactor = 128 << 10, 2
+	const fullBlockBytes, transferFactor = 256 << 10, 4
 	member, byteCount := m.member, transferFactor*timed.size
 	if timed.size >= chain.BulkBatchSize {
 		if member.SpreadTime > 0 || member.CycleTime >= member.Timing.AnswerWindow/32 {
