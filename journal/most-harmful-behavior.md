@@ -22,11 +22,7 @@ With 16 members at 1,000/s, 0.9 s refused 18% without a change. A delay of 1.5 s
 `submitter.tick` repeats such a flight after 0.5 s, and reports it at the second repetition. One large bulletin starts the delay, and the
 backlog behind it is bulk again. The delay is above the window's target of 0.5 s, so the window shrinks, and busy senders get 429.
 
-**No fix was tried.** By reading, a shorter timeout at the sender is not enough. The relay can pick fewer senders than a change needs,
-so witnesses must time their batches. Those allow bulk data 0.5 s more, and forward none while their total debt exceeds 1 s. One batch
-of 64 KiB adds 0.14 s to it. A fix needs a bound on a batch's turn that members can derive from the relay's blocks.
-
-**Test.** `TestRelayThatHoldsBulkBatchesIsReplaced` is marked.
+**Fix.** See [F611](bug-F611-held-bulk-batches.md).
 
 ## F612 and F613: full blocks and failed confirmations
 
