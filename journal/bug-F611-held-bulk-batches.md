@@ -23,6 +23,7 @@ These are runs of `hold-bulk` of 8 to 10 s at 61 members and 3,000/s, with the d
 | The same for bulk entries only, and a cycle for each 128 KiB | 24% | 491 | infinite | 7 | 1 |
 | Without the further 120 ms, and only one sender pays | 0, 0, 16% | 77, 85, 193 | 1,222, 1,356, infinite | 19, 22, 9 | 2, 18, 101 |
 | **The same with a cycle for each 256 KiB again** | 0, 0 | 32, 49 | 370, 1,137 | 14, 21 | 1, 5 |
+| That with the fix of F613, which makes honest relays harder to frame | 0, 0 | 37, 34 | 422, 210 | 8, 5 | 8, 3 |
 
 In the first row a faulty term lasted about 250 ms. But faulty terms and framed honest ones emptied the common budget within 1 s, and the next
 faulty relay stayed. Its victims relayed for themselves, which did not carry their load, and their self-proposals stopped the witnesses.
