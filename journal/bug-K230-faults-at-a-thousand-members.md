@@ -70,3 +70,17 @@ One that sent 1,000 requests in 5 s completed 5 fetches, against 25 at members t
 **Still open.** A stall of the queue takes the replies of `f+1` peers. After a long outage, the next links of quiet senders can be in so many blocks that they reach the new limit too.
 
 **The marked test** assumes the 5 fetches a second that were traced with the comparisons. It covers the catch-up only.
+
+## Larger replies (K308)
+
+The marked test's model, for 50 s of history. The load alone needs three replies of 1 MiB a second, so five fetches a second gain little.
+Once the queue is at its target, a fetch skips the busy senders, and each link of a quiet one brings its own certificates of 55 kB. By calculation that explains replies of 67 links.
+
+| Size of a reply | Fetches, with a target of 32 KiB for each member | With 64 KiB |
+| --- | --- | --- |
+| 1 MiB | Over 150 | Over 150 |
+| 2 MiB | 114 | 75 |
+| 4 MiB | 45 | 37 |
+
+The queue's peak was 49 to 56 MiB in all. **Not built.** The test assumes that the rate of fetches does not depend on their size, which only separate machines can show.
+A reply above 1 MiB also waits for the receive budget that faulty peers can hold (F132).
