@@ -61,3 +61,62 @@ The shares are of the wall time of the whole run, and overlap. `alternate-stamps
 - **With 50 of 151 silent the machine is half idle,** and trusted time is 1,270 wide at p99. Votes wait for that width.
 
 So the work goes to how the members coordinate beside a faulty third, and not to the cost of a block.
+
+## After it
+
+At `7fb9b6aa`, by the same method. Each column has the run with the median p50. `fill-blocks` is [the most harmful behavior](most-harmful-behavior.md) now, and shows only the accepted bulletins.
+
+| | `steady` | `byzantine-mixed` | `alternate-stamps` | `fill-blocks` |
+| --- | --- | --- | --- | --- |
+| The client's p50 / p99 | 38 / 59 | 48 / 139 | 111 / 437 | 824 / infinite |
+| In the other two runs | 36 / 53, and 46 / 186 on a busier host | 44 / 107, and 51 / 107 | 159 / 524, and 100 / 2,054 | 911 and 744 / infinite |
+| Failed requests, three runs | 0 | 0 | 0, 0, 134 | 4,551, 4,141, 629 |
+| Changes of relay, three runs | 0 | 1, 1, 0 | 3, 3, 4 | 17, 16, 18 |
+| **Typical:** in a block | 4.5 | 5.6 | 15 | 173 |
+| The block has arrived | 7 / 10 / 12 | 8 / 12 / 14 | 19 / 25 / 31 | 186 / 198 / 215 |
+| The echo has left | 11 / 14 / 17 | 14 / 17 / 21 | 28 / 35 / 39 | 231 / 248 / 262 |
+| The relay has the certificate | 13 | 17 | 41 | 253 |
+| The ready has left | 19 / 22 / 26 | 25 / 28 / 31 | 54 / 62 / 66 | 326 / 342 / 366 |
+| The relay has the confirmation | 21 | 27 | 67 | 348 |
+| Delivered on disk | 27 / 30 / 34 | 35 / 38 / 42 | 79 / 86 / 92 | 429 / 440 / 455 |
+| **Slowest:** in a block | 11 | 14 | 261 | 2,410 |
+| The block has arrived | 14 / 17 / 20 | 18 / 22 / 25 | 273 / 284 / 294 | 2,439 / 2,465 / 2,470 |
+| The echo has left | 20 / 23 / 27 | 50 / 56 / 70 | 289 / 295 / 302 | 2,453 / 2,467 / 2,472 |
+| The relay has the certificate | 21 | 52 | 309 | 2,454 |
+| The ready has left | 30 / 33 / 37 | 88 / 93 / 101 | 339 / 351 / 357 | 2,496 / 2,503 / 2,509 |
+| The relay has the confirmation | 32 | 90 | 364 | 2,509 |
+| Delivered on disk | 39 / 44 / 56 | 117 / 121 / 133 | 385 / 398 / 407 | 2,674 / 2,702 / 2,707 |
+| **The median node:** computing | 25% | 26% | 26% | 21% |
+| In the kernel | 11% | 11% | 13% | 15% |
+| With a commit in progress | 30% | 33% | 20% | 55% |
+| Its threads waiting for a processor | 72% | 78% | 122% | 117% |
+| Blocks a second | 122 | 110 | 53 | 30 |
+| Highest share of one node in being last | 4% | 5% | 5% | 9% |
+| Slowest bulletins that met a faulty relay | | 100% | 70% | 100%, and none in the other runs |
+
+**What stands in the way.**
+
+- **Valid load from liars.** In `fill-blocks` a commit takes 17 to 22 in the median, and the shared disk is busy for 55 to 66% of the time. Bulletins wait for space in a block, under honest relays too.
+  [Two rules for sharing blocks failed](bug-F612-full-blocks.md).
+- **The first faulty relay.** 1% of a run of 10 s is 100 ms of its load. Any attack that takes that long to notice sets the p99, and most of the behaviors below do.
+- **The liars' own chains** in `alternate-stamps` still take processors, and halve the rate of blocks.
+
+**Each behavior,** without the trace: one run of 10 s on a quiet host, where `steady` had a p99 of 59, 59 and 53. Of 54 behaviors, 26 stayed within 118, and only `fill-blocks` had failed requests: 938, and 15,297 on a busier host.
+`frame-relays` failed `coverage`, so it shows nothing. A faulty filter lost the p99 of `backdate`, `imitate-pauses`, `mixed` and `silent`. These exceeded 118:
+
+| p99 | Behaviors |
+| --- | --- |
+| Infinite | `fill-blocks` |
+| 470 to 780 | `corrupt-votes` 473, `empty-certificates` 553, `false-rounds` 739, `hold-bulk` 771 |
+| 200 to 260 | `flood-forwarders`, `repeat-echoes`, `repeat-envelopes`, `abandon-locks` |
+| 150 to 200 | `withhold-confirmations`, `withhold-tickets`, `partial-relay`, `flood-relays`, `late-certificates`, `alternate-stamps`, `withhold-certificates`, `unconfirmed-links` |
+| 120 to 150 | `equivocate`, `flood`, `starve-victims`, `few-witnesses`, `silent-relay`, `reject-victims` |
+
+At `11da5547`, single runs gave 313 for `false-rounds`, 134 for `flood-forwarders` and 171 for `repeat-envelopes`, so those may have become worse.
+`repeat-echoes` had 2,438, `withhold-confirmations` 739, `split-tickets` 352 (now 87) and `late-stall` 276 (now 73).
+
+**`steady` is slower than in the fourth release.** In the three quiet pairs of five, `0b94a3a2` had a p50 of 39, 40 and 38 against 35, 34 and 34, and a p99 of 67, 66 and 67 against 61, 58 and 56.
+About 2 of that are [the queries of the time source](cost-of-the-fixes-since-the-fourth-release.md). A wrong guess for the rest was the goroutine that each vote's sample starts:
+with eight lasting ones the p50 was 41 and 40, against 41 and 41.
+
+No run on separate machines was made, since the target at 61 members does not hold yet.
