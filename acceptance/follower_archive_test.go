@@ -2,12 +2,15 @@ package acceptance
 
 import (
 	"context"
+	"crypto/rand"
+	"errors"
 	"fmt"
 	"net/http"
+	"os"
+	"syscall"
 	"testing"
 	"time"
 
-	"github.com/hillcrest-clearing/quorate/internal/testkit/knownbug"
 	"github.com/hillcrest-clearing/quorate/internal/wait"
 )
 
@@ -39,7 +42,7 @@ func TestFollowerAppliesRetentionBeforeItIsLive(t *testing.T) {
 	enableRetention(t, n)
 	startNodes(t, n)
 	n.waitForProblem(t, "upstream_failed")
-	knownbug.ExpectFailure(t, "F464", waitForFile(t, n, "archive/*/*/*.export"))
+	requireNoError(t, waitForFile(t, n, "archive/*/*/*.export"))
 	upstream.isFaulty.Store(false)
 	waitUntilArchived(t, c, n, old)
 }
@@ -55,5 +58,36 @@ func TestFollowerArchivesCheckpoints(t *testing.T) {
 	waitUntil(t, "the member's archive has a checkpoint", func() bool { return len(listMatches(t, member.getPath(checkpointPattern))) > 0 })
 	startNodes(t, n)
 	waitUntilArchived(t, c, n, published)
-	knownbug.ExpectFailure(t, "F490", waitForFile(t, n, checkpointPattern))
+	requireNoError(t, waitForFile(t, n, checkpointPattern))
+}
+
+// The full disk can store neither the standby's mark nor the group's new roster, whose attestations alone give the time.
+func TestRetentionFreesTheFullDiskOfAStandbyThatHasMissedAnEpoch(t *testing.T) {
+	t.Parallel()
+	const bulletinCount, bodySize = 128, 192 << 10
+	c := startCluster(t, 4)
+	n := newFollower(t, c, "standby", c.nodes[1])
+	requireNoError(t, os.Mkdir(n.getPath("data"), 0o700))
+	if err := syscall.Mount("tmpfs", n.getPath("data"), "tmpfs", 0, "size=64m,mode=700"); err != nil {
+		t.Skipf("needs the right to mount a tmpfs: %v", err)
+	}
+	t.Cleanup(func() { requireNoError(t, syscall.Unmount(n.getPath("data"), syscall.MNT_DETACH)) })
+	n.flags = []string{"--standby-for", c.nodes[3].name}
+	startNodes(t, n)
+	var records []record
+	for body := make([]byte, bodySize); len(records) < bulletinCount; {
+		rand.Read(body)
+		records = append(records, c.nodes[0].publishBulletin(t, object{"body_base64": body}, http.StatusCreated))
+	}
+	n.waitForRecords(t, records[bulletinCount-1])
+	terminateNode(t, n)
+	if err := os.WriteFile(n.getPath("data/filler"), make([]byte, 64<<20), 0o600); !errors.Is(err, syscall.ENOSPC) {
+		t.Fatalf("the write of the filler has the error %v, expected ENOSPC", err)
+	}
+	applyRoster(t, c.nodes[0], signSuccessor(t, c.nodes[0], listKeyDirectories(c.nodes...), "--window-bytes", "4194304"))
+	waitForEpoch(t, 2, c.nodes...)
+	later := c.nodes[0].publishBulletin(t, object{"body": "later"}, http.StatusCreated)
+	enableRetention(t, n)
+	startNodes(t, n)
+	n.waitForRecords(t, records[0], later)
 }

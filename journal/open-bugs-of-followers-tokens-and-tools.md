@@ -4,12 +4,10 @@ A model-run check found these, and no fix was attempted yet. Each test is marked
 
 | | How it shows | Cause | Direction | Test |
 | --- | --- | --- | --- | --- |
-| F464 | A follower archives nothing before it is live: with 120 MiB of history and a `data_dir` of 64 MiB, it never catches up. Retention does not free its full disk, and a standby does not start on one. | `maintainStore` passes time 0 unless the follower is live, and returns early if `CheckFiles` fails. `markLostVotes` rewrites a mark that exists. | Take the time of the latest attestation, archive after a failed write, and keep an existing mark. | `TestFollowerAppliesRetentionBeforeItIsLive` |
 | F466 | After a restore that undoes the addition of a member, a position that names it gets 400 at every node. A running verified subscription retries without end. | `readAfter` refuses an unknown sender. `FindRollbackFloor` needs a quorum of the undone roster, and the feed retries `ErrTwoSuccessors`. | Accept an unknown sender at or below the sequence floor, and report its loss. Judge the rival against the user's roster. | `TestPositionMayNameAMemberWhoseAdditionARestoreHasUndone` |
 | F486 | A read token that polls the outcome of a desk's next id makes that publish fail with 503. One desk's refused batches wrote 306 MB of audit log in 20 s. | `/v1/outcome` fences the id for any reader. The `submit` line precedes admission, without a limit. | Fence only for a token that may publish the id. Commit the line after admission, or charge it to the name. | `TestReadTokenBlocksNoPublish` |
 | F487 | `roster sign --leave` signs a successor with the firm's identity key under another name. `sign` also accepts a retired node key, and `status` omits a first roster's protocol. | `CheckOwnRemoval` compares names, and signatures go by key. `refuseRetiredKeys` runs only in `roster next`. | Apply the rules of `next` in `sign` and `status`, compare keys, and print every signed term. | `TestLeavingFirmSignsNoEntryWithItsIdentityKey` |
 | F488 | The node runs a file from an `upgrade_dir` that others can write. It accepts a token file of `follow`, or a renewed TLS key, with mode 644. | The monitor, `validateFollow` and the certificate's loader check no owner or mode. | Check them before each use. | `TestMonitorRunsNoProgramFromADirectoryThatOthersCanWrite` |
-| F490 | `verify --require-complete` proves no period from a follower's archive. | Only a member's retention runs `checkpointstore.Archiver`. | Run it in the follower's maintenance. | `TestFollowerArchivesCheckpoints` |
 | F491 | With a host clock 20 minutes off, moved records get 503 and retention stops, although the node has trusted time. | The S3 library signs with the host clock. | Sign with the time of the store's `Date` header, which also serves a follower. | `TestBucketNeedsNoCorrectHostClock` |
 | F492 | Each NTS sample is rejected once a root has expired beside its renewal in `nts_ca_file`. | `verifyCertificates` returns the chain of the first trial time, at which only the old root is valid. | Verify again at the server's time when that leaves the cached period. | `TestExpiredRootBesideItsRenewalRejectsNoChain` |
 | F493 | `publish --jsonl` publishes the batches before a line that the token forbids, and names the batch's first line. | `validateLines` knows no limits of the token. | Read the limits from the node before the validation. | `TestFileWithAForbiddenTopicPublishesNothing` |

@@ -19,6 +19,7 @@ import (
 	"github.com/hillcrest-clearing/quorate/internal/checkpointstore"
 	"github.com/hillcrest-clearing/quorate/internal/config"
 	"github.com/hillcrest-clearing/quorate/internal/counter"
+	"github.com/hillcrest-clearing/quorate/internal/disk"
 	"github.com/hillcrest-clearing/quorate/internal/history"
 	"github.com/hillcrest-clearing/quorate/internal/linkorder"
 	"github.com/hillcrest-clearing/quorate/internal/nodeerror"
@@ -43,6 +44,8 @@ type Follower struct {
 	attestations attestation.Batcher
 	freshness    freshness
 	tracer       chainproof.Tracer
+	// attestedTime is the result of getAttestedTime.
+	attestedTime atomic.Int64
 	// hasStorageFailed is true from a failed write until all stores are recovered.
 	hasStorageFailed atomic.Bool
 
@@ -50,6 +53,8 @@ type Follower struct {
 	// Both belong to the current session.
 	recovered map[*history.Part]bool
 	held      *linkorder.Queue
+	// isStorageFailureLogged belongs to the current session too.
+	isStorageFailureLogged bool
 	// rival is nil, or has the epochs that replace the last ones of history.
 	rival *evidence.RosterFile
 }
@@ -76,21 +81,12 @@ func Open(settings *config.Node, source counter.Counter, logger *slog.Logger) (*
 		f.upstreams = append(f.upstreams, &upstreamState{Upstream: item})
 	}
 	if f.enterEpoch(); settings.StandbyFor != "" {
-		if err := f.markLostVotes(); err != nil {
+		// A later start with the member's key then rejoins like a node that has lost its disk.
+		if err := superblock.MarkLostVotes(disk.OS, settings.DataDirectory, f.GetRoster().Epoch); err != nil {
 			return nil, errors.Join(err, opened.Close())
 		}
 	}
 	return f, nil
-}
-
-// markLostVotes makes a later start with the member's key rejoin like a node that has lost its disk: the member votes elsewhere meanwhile.
-func (f *Follower) markLostVotes() error {
-	listed := superblock.Open(superblock.Options{
-		Directory: f.settings.DataDirectory, LastEpoch: f.GetRoster().Epoch,
-		FindStore: func(uint64) (superblock.StoreVersion, bool) { return superblock.StoreVersion{}, false },
-	})
-	listed.RecordLoss()
-	return listed.PrepareCommit(f.GetRoster().Epoch, false)
 }
 
 // Run follows until ctx ends, or until it has found its epoch rolled back.
@@ -98,7 +94,6 @@ func (f *Follower) Run(ctx context.Context) {
 	ctx, stop := context.WithCancel(ctx)
 	var tasks sync.WaitGroup
 	tasks.Go(func() { f.runMaintenance(ctx) })
-	tasks.Go(func() { f.runCheckpointCopies(ctx) })
 	f.runSessions(ctx)
 	stop()
 	tasks.Wait()
@@ -115,7 +110,7 @@ func (f *Follower) Close() (err error) {
 // confirmRollback returns nodeerror.ErrRolledBack if the group has given up the follower's epoch for that of rival. A faulty
 // upstream can keep a recovery that a later restore has rolled back, so a quorum must show that it runs that of rival now.
 func (f *Follower) confirmRollback(current *session, rival *evidence.RosterFile) error {
-	err := current.confirmEpoch(rival.Roster)
+	err := f.confirmEpoch(current, rival.Roster)
 	if err = cmp.Or(err, reconfig.CheckLastDeliveries(current.ctx, f.history.GetLastPart(), rival)); err != nil {
 		return fmt.Errorf("the upstream has a recovery without epoch %d: %w", f.GetRoster().Epoch, err)
 	}
@@ -142,7 +137,7 @@ func (f *Follower) adoptEpochs(current *session, offered *evidence.RosterFile) e
 	if err != nil || merged.Roster.Epoch == known.Roster.Epoch {
 		return err
 	}
-	for err := current.confirmEpoch(merged.Roster); err != nil; err = current.confirmEpoch(merged.Roster) {
+	for err := f.confirmEpoch(current, merged.Roster); err != nil; err = f.confirmEpoch(current, merged.Roster) {
 		if !wait.ForDuration(current.ctx, retryInterval) {
 			return err
 		}
@@ -152,11 +147,11 @@ func (f *Follower) adoptEpochs(current *session, offered *evidence.RosterFile) e
 		err = textfile.Store(f.settings.GetAdoptedRosterPath(), text)
 	}
 	if err != nil {
-		return fmt.Errorf("store the adopted rosters: %w", err)
+		return wrapStorageError(fmt.Errorf("store the adopted rosters: %w", err))
 	}
 	defer f.enterEpoch()
 	f.logger.Info("the group has adopted a roster", "epoch", merged.Roster.Epoch, "roster", merged.Roster.GetDigest())
-	return f.history.AddEpochs(merged)
+	return wrapStorageError(f.history.AddEpochs(merged))
 }
 
 func (f *Follower) enterEpoch() {

@@ -18,9 +18,7 @@ import (
 func (f *Follower) copyHistory(current *session) (err error) {
 	defer func() {
 		if errors.Is(err, errStorage) {
-			if clear(f.recovered); !f.hasStorageFailed.Swap(true) {
-				f.logger.Error("the follower stores nothing until its disk recovers", "error", err)
-			}
+			f.recordStorageFailure(err)
 		}
 	}()
 	for err == nil {
@@ -46,6 +44,19 @@ func (f *Follower) copyHistory(current *session) (err error) {
 		}
 	}
 	return err
+}
+
+// recordStorageFailure logs err once until the next commit. Each recovery can succeed on a full disk, and the next write fail.
+func (f *Follower) recordStorageFailure(err error) {
+	clear(f.recovered)
+	f.hasStorageFailed.Store(true)
+	for _, part := range f.history.ListParts() {
+		part.Store.ReportWriteFailure(err) // Any epoch may have the links whose removal frees the disk.
+	}
+	if !f.isStorageFailureLogged {
+		f.isStorageFailureLogged = true
+		f.logger.Error("the follower stores nothing until its disk recovers", "error", err)
+	}
 }
 
 func wrapStorageError(err error) error {
@@ -200,6 +211,7 @@ func (f *Follower) commitLinks(part *history.Part, links []evidence.Delivery) er
 		if err := part.Store.Commit([]store.Write{{Deliveries: links, IsSnapshot: part.Store.NeedsSnapshot()}}); err != nil {
 			return wrapStorageError(err)
 		}
+		f.isStorageFailureLogged = false
 	}
 	f.freshness.updateState()
 	return nil

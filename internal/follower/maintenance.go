@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/hillcrest-clearing/quorate/evidence"
@@ -11,47 +12,60 @@ import (
 	"github.com/hillcrest-clearing/quorate/internal/checkpoint"
 	"github.com/hillcrest-clearing/quorate/internal/history"
 	"github.com/hillcrest-clearing/quorate/internal/linkorder"
+	"github.com/hillcrest-clearing/quorate/internal/maintenance"
 	"github.com/hillcrest-clearing/quorate/internal/nodeerror"
 	"github.com/hillcrest-clearing/quorate/internal/store"
 	"github.com/hillcrest-clearing/quorate/internal/wait"
 )
 
-const maintenanceInterval, backgroundFetchTimeout = time.Second, 30 * time.Second
+const backgroundFetchTimeout = 30 * time.Second
 
-// runMaintenance logs an error when it differs from the previous one.
+// runMaintenance returns once ctx has ended. Retention has its own goroutine, since the other steps can wait for the space that it frees.
 func (f *Follower) runMaintenance(ctx context.Context) {
-	for step, lastMessage := 0, ""; wait.ForDuration(ctx, maintenanceInterval); step++ {
-		var err error
+	runner := maintenance.Runner{Logger: f.logger, ListParts: f.history.ListParts}
+	var tasks sync.WaitGroup
+	tasks.Go(func() {
+		runner.RunRetention(ctx, maintenance.Retention{
+			Settings: f.settings, GetEarliestTime: f.getAttestedTime, GetCheckpointStore: f.checkpoints.Load, PrepareFetch: f.newFetchFunc,
+		})
+	})
+	tasks.Go(func() { f.runCheckpointCopies(ctx) })
+	tasks.Go(func() { f.runScrubs(ctx) })
+	runner.RunSteps(ctx, "cannot repair the history: the follower tries again each second", func(part *history.Part) error {
+		return f.maintainStore(ctx, part)
+	})
+	tasks.Wait()
+}
+
+func (f *Follower) runScrubs(ctx context.Context) {
+	for step := 0; wait.ForDuration(ctx, maintenance.Interval); step++ {
 		parts := f.history.ListParts()
-		for _, part := range parts {
-			err = errors.Join(err, f.maintainStore(ctx, part))
-		}
-		parts[step%len(parts)].Store.ScrubLinks(maintenanceInterval / 100)
-		if err == nil {
-			lastMessage = ""
-		} else if ctx.Err() == nil && err.Error() != lastMessage {
-			lastMessage = err.Error()
-			f.logger.Warn("cannot repair or archive the history: the follower tries again each second", "error", err)
-		}
+		parts[step%len(parts)].Store.ScrubLinks(maintenance.Interval / 100)
+	}
+}
+
+// getAttestedTime returns the Earliest of the last attestation of any epoch, or 0. It stays a lower bound of the true time.
+func (f *Follower) getAttestedTime() evidence.Time { return evidence.Time(f.attestedTime.Load()) }
+
+func (f *Follower) newFetchFunc(part *history.Part) store.FetchFunc {
+	return func(_ context.Context, heights []uint64) ([]evidence.Delivery, error) {
+		return f.fetchEarlierLinks(part, heights)
 	}
 }
 
 // runCheckpointCopies asks for the next checkpoint twice in each period.
 func (f *Follower) runCheckpointCopies(ctx context.Context) {
 	copier := checkpointCopier{follower: f}
-	for wait.ForCondition(ctx, maintenanceInterval, f.freshness.isLive) {
+	for wait.ForCondition(ctx, maintenance.Interval, f.freshness.isLive) {
 		copier.copyCheckpoints(ctx)
 		wait.ForDuration(ctx, checkpoint.Period/2)
 	}
 }
 
-// maintainStore repairs damage, fetches the links that a start has skipped, and moves closed periods to archive_dir.
+// maintainStore repairs damage, and fetches the links that a start has skipped.
 func (f *Follower) maintainStore(ctx context.Context, part *history.Part) error {
-	fetch := func(_ context.Context, heights []uint64) ([]evidence.Delivery, error) {
-		return f.fetchEarlierLinks(part, heights)
-	}
 	if err := part.Store.CheckFiles(); err != nil {
-		if current := f.session.Load(); current != nil {
+		if current := f.session.Load(); current != nil && !f.hasStorageFailed.Load() {
 			current.end(wrapStorageError(err)) // The next session recovers the store.
 		}
 		return err
@@ -59,8 +73,9 @@ func (f *Follower) maintainStore(ctx context.Context, part *history.Part) error 
 	if part.Store.IsFinished() {
 		part.Store.ReleaseBuffers()
 	}
-	now, notLive := f.GetCompleteThrough(ctx) // No period ends at time 0.
-	err := errors.Join(repairLinks(ctx, part, fetch), part.Store.ArchivePeriods(ctx, now, fetch))
+	fetch := f.newFetchFunc(part)
+	_, notLive := f.GetCompleteThrough(ctx)
+	err := repairLinks(ctx, part, fetch)
 	if err == nil && notLive == nil && !part.IsClosed() {
 		err = part.Store.EndCatchUp()
 	}

@@ -42,9 +42,26 @@ type session struct {
 }
 
 // confirmEpoch returns nil if a quorum of roster is live in its epoch during the call.
-func (s *session) confirmEpoch(roster *evidence.Roster) error {
-	_, err := s.FetchFreshAttestation(s.ctx, roster)
+func (f *Follower) confirmEpoch(current *session, roster *evidence.Roster) error {
+	signed, err := current.FetchFreshAttestation(current.ctx, roster)
+	if err == nil {
+		f.attestedTime.Store(int64(signed.Earliest))
+	}
 	return err
+}
+
+// requestTime updates the attested time if the group has left the follower's last epoch. A full disk cannot store the next one.
+func (f *Follower) requestTime(current *session) {
+	if f.freshness.isFresh(f.freshness.getState().latest) {
+		return
+	}
+	offered, err := current.FetchRoster(current.ctx)
+	if err == nil && !f.GetRosterFile().IsRolledBackBy(offered) {
+		offered, err = f.GetRosterFile().MergeEpochs(offered)
+	}
+	if err == nil {
+		_ = f.confirmEpoch(current, offered.Roster) // watchSession ends a session without attestations.
+	}
 }
 
 // errStorage marks a failure that is not the upstream's.
@@ -99,7 +116,13 @@ func (f *Follower) runSession(ctx context.Context, target *upstreamState) error 
 	var refusal atomic.Pointer[error]
 	tasks.Go(func() { f.requestAttestations(ctx, &refusal) })
 	tasks.Go(func() { end(f.watchSession(current, &refusal)) })
-	end(f.copyHistory(current))
+	// The session outlasts a failed write, since retention needs its time and its links to free a full disk.
+	for err = f.copyHistory(current); errors.Is(err, errStorage); err = f.copyHistory(current) {
+		if f.requestTime(current); !wait.ForDuration(ctx, 4*retryInterval) {
+			break
+		}
+	}
+	end(err)
 	tasks.Wait()
 	return context.Cause(ctx)
 }
@@ -149,6 +172,8 @@ func (f *Follower) watchSession(current *session, refusal *atomic.Pointer[error]
 		target.timeoutShift = min(target.timeoutShift+1, upstream.MaxTimeoutShift)
 	}
 	switch err := refusal.Load(); {
+	case f.hasStorageFailed.Load():
+		return errStorage
 	case err != nil && *err != nil:
 		return *err
 	case err == nil || !f.freshness.isFresh(f.freshness.getState().latest):

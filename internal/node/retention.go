@@ -2,19 +2,16 @@ package node
 
 import (
 	"context"
-	"time"
 
 	"github.com/hillcrest-clearing/quorate/evidence"
-	"github.com/hillcrest-clearing/quorate/internal/checkpoint"
-	"github.com/hillcrest-clearing/quorate/internal/checkpointstore"
-	"github.com/hillcrest-clearing/quorate/internal/disk"
 	"github.com/hillcrest-clearing/quorate/internal/history"
+	"github.com/hillcrest-clearing/quorate/internal/maintenance"
 	"github.com/hillcrest-clearing/quorate/internal/store"
 	"github.com/hillcrest-clearing/quorate/internal/wait"
 	"github.com/hillcrest-clearing/quorate/internal/wire"
 )
 
-const maintenanceInterval = time.Second
+const maintenanceInterval = maintenance.Interval
 
 func (n *Node) newFetchFunc(part *history.Part) store.FetchFunc {
 	return func(ctx context.Context, heights []uint64) ([]evidence.Delivery, error) {
@@ -26,56 +23,31 @@ func (n *Node) newFetchFunc(part *history.Part) store.FetchFunc {
 	}
 }
 
-// runMaintenance calls maintain with each part, once a second. It logs an error when it differs from the previous one.
-func (n *Node) runMaintenance(ctx context.Context, failure string, maintain func(*history.Part) error) {
-	parts := n.history.ListParts()[:n.roster.Epoch]
-	for lastMessages := make([]string, len(parts)); wait.ForPeriod(ctx, maintenanceInterval); {
-		for index, part := range parts {
-			if err := maintain(part); err == nil {
-				lastMessages[index] = ""
-			} else if ctx.Err() == nil && err.Error() != lastMessages[index] {
-				lastMessages[index] = err.Error()
-				n.logger.Warn(failure, "error", err)
-			}
-		}
-	}
+func (n *Node) newMaintenanceRunner() maintenance.Runner {
+	return maintenance.Runner{Logger: n.logger, ListParts: func() []*history.Part { return n.history.ListParts()[:n.roster.Epoch] }}
 }
 
-// runRetention moves closed periods to archive_dir. Without trusted time no period ends, and it only restores files.
 func (n *Node) runRetention(ctx context.Context) {
-	const timeout = 5 * time.Second
-	checkpoints := &checkpointstore.Archiver{
-		FS: disk.NewTimeoutFS(disk.OS, timeout, timeout), Directory: n.settings.ArchiveDirectory,
-		Rosters: n.history.ListParts()[n.roster.Epoch-1].File,
-		Find: func(search checkpoint.Search) (*evidence.Checkpoint, *history.Part) {
-			return n.getCheckpointStore().FindCheckpoint(search, n.roster.Epoch)
+	n.newMaintenanceRunner().RunRetention(ctx, maintenance.Retention{
+		Settings: n.settings, GetCheckpointStore: n.getCheckpointStore,
+		GetEarliestTime: func() evidence.Time {
+			if now, hasTime := n.timekeeper.GetInterval(); hasTime {
+				return now.Earliest
+			}
+			return 0
 		},
-	}
-	if n.settings.OpenArchiveFS != nil {
-		archiveFS := n.settings.OpenArchiveFS()
-		archiveFS.SetSyncContext(ctx)
-		checkpoints.FS = archiveFS
-	}
-	n.runMaintenance(ctx, "archive_dir is not up to date: the node tries again each second", func(part *history.Part) error {
-		now, hasTime := n.timekeeper.GetInterval()
-		if !hasTime {
-			now.Earliest = 0
-		}
-		n.backfiller.proveUncheckedLink(ctx, part)
-		err := part.Store.ArchivePeriods(ctx, now.Earliest, n.newFetchFunc(part))
-		if err != nil || !hasTime || checkpoints.Directory == "" || part.Store != n.store {
-			return err
-		}
-		err = checkpoints.CopyNextHours(now.Earliest)
-		n.store.ReportArchiveResult(store.TaskCheckpoints, err)
-		return err
+		PrepareFetch: func(part *history.Part) store.FetchFunc {
+			n.backfiller.proveUncheckedLink(ctx, part)
+			return n.newFetchFunc(part)
+		},
 	})
 }
 
 // runFileChecks finds missing and truncated files. The store then fails until it is recovered, which starts their repair.
 // It also frees the buffers of finished stores.
 func (n *Node) runFileChecks(ctx context.Context) {
-	n.runMaintenance(ctx, "the store of a closed epoch has failed: the node tries again each second", func(part *history.Part) error {
+	const message = "the store of a closed epoch has failed: the node tries again each second"
+	n.newMaintenanceRunner().RunSteps(ctx, message, func(part *history.Part) error {
 		if part.Store.IsFinished() {
 			part.Store.ReleaseBuffers()
 		}
