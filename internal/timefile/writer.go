@@ -68,16 +68,18 @@ func CheckPath(path string, ignoresWriter bool) error {
 		return err
 	case !info.Mode().IsRegular():
 		return fmt.Errorf("%s has the mode %s, expected a regular file", path, info.Mode())
-	case info.Size() == 0:
-		return nil
 	}
 	file, err := os.Open(path)
 	if err != nil {
 		return err
 	}
 	defer file.Close()
-	if _, err := readHeader(file); err != nil || ignoresWriter {
+	// A truncation can end anywhere in the header.
+	fileHeader, err := readHeader(file)
+	if size := min(int(info.Size()), len(formatName)); string(fileHeader.name[:size]) != formatName[:size] {
 		return err
+	} else if ignoresWriter {
+		return nil
 	}
 	lock := unix.Flock_t{Type: unix.F_RDLCK}
 	if err := unix.FcntlFlock(file.Fd(), unix.F_OFD_GETLK, &lock); err != nil {
