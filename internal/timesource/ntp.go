@@ -35,7 +35,20 @@ func (s *ntpSource) ReadSample(ctx context.Context) (clock.Sample, error) {
 // queryFunc has the signature of ntp.QueryWithOptions.
 type queryFunc func(address string, options ntp.QueryOptions) (*ntp.Response, error)
 
+// readNTPSample repeats a query that one address of the server has refused at the next.
 func readNTPSample(
+	ctx context.Context, socket *querySocket, address string, localCounter counter.Counter, queryServer queryFunc,
+) (clock.Sample, error) {
+	for {
+		failedCount := len(socket.failedAddresses)
+		sample, err := queryAddress(ctx, socket, address, localCounter, queryServer)
+		if len(socket.failedAddresses) <= failedCount || ctx.Err() != nil {
+			return sample, err
+		}
+	}
+}
+
+func queryAddress(
 	ctx context.Context, socket *querySocket, address string, localCounter counter.Counter, queryServer queryFunc,
 ) (clock.Sample, error) {
 	if err := socket.connectToServer(ctx, address, localCounter.Read()); err != nil {
@@ -48,12 +61,14 @@ func readNTPSample(
 		Extensions:    []ntp.Extension{new(replyCheck)},
 		GetSystemTime: func() time.Time { return time.Unix(0, int64(localCounter.Read())) },
 	})
+	if err != nil && ctx.Err() != nil {
+		err = fmt.Errorf("no response: %w", ctx.Err())
+	}
+	socket.recordResult(err)
 	if isOpen := cancelClose(); err != nil || !isOpen {
 		socket.closeConnection()
 	}
-	if err != nil && ctx.Err() != nil {
-		return clock.Sample{}, fmt.Errorf("no response: %w", ctx.Err())
-	} else if err != nil {
+	if err != nil {
 		return clock.Sample{}, err
 	}
 	// The request left before the server received it, and the response arrived after

@@ -25,9 +25,9 @@ type ntsSource struct {
 	address, caFile string
 	socket          querySocket
 
-	// session is nil if the next sample needs a key exchange. validity is that of its certificates.
-	session  *nts.Session
-	validity validityPeriod
+	// session is nil if the next sample needs a key exchange. certificate is that of its server.
+	session     *nts.Session
+	certificate *verifiedLeaf
 	// lastError is repeated without a session until the counter value exchangeAt, which is exchangeDelay after the last exchange.
 	lastError                 error
 	exchangeAt, exchangeDelay time.Duration
@@ -56,7 +56,7 @@ func (s *ntsSource) readAuthenticatedSample(ctx context.Context) (clock.Sample, 
 	}
 	sample, err := readNTPSample(ctx, &s.socket, s.session.Address(), s.counter, s.querySession)
 	if err == nil {
-		err = s.validity.checkTime(sample.Earliest.Add(sample.GetClaimedWidth() / 2).ToTime())
+		err = s.certificate.checkTime(sample.Earliest.Add(sample.GetClaimedWidth() / 2).ToTime())
 	}
 	if errors.Is(err, nts.ErrNoCookies) || errors.Is(err, nts.ErrAuthFailedOnServer) || errors.Is(err, errOutsideValidity) {
 		s.session = nil
@@ -76,7 +76,7 @@ func (s *ntsSource) exchangeKeys(ctx context.Context) error {
 		TLSConfig: &tls.Config{
 			InsecureSkipVerify: true, // VerifyConnection replaces the default verification, which reads the wall clock.
 			VerifyConnection: func(state tls.ConnectionState) (err error) {
-				s.validity, err = verifyCertificates(state.PeerCertificates, roots, host)
+				s.certificate, err = verifyCertificates(state.PeerCertificates, roots, host)
 				return err
 			},
 		},

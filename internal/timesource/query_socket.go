@@ -2,13 +2,20 @@ package timesource
 
 import (
 	"context"
+	"errors"
 	"net"
 	"slices"
+	"syscall"
 	"time"
 )
 
 // maxSocketAge is the default time_poll_interval.
 const maxSocketAge = 250 * time.Millisecond
+
+// maxTimeoutCount timeouts in a row make a socket try the next address of its server's name. It remembers maxFailedCount addresses.
+const maxTimeoutCount, maxFailedCount = 3, 16
+
+var errAddressFailed = errors.New("the address has failed before")
 
 // querySocket lets the queries between two polls share a socket and a DNS lookup. The zero value has no connection.
 type querySocket struct {
@@ -18,6 +25,11 @@ type querySocket struct {
 	connectedAt time.Duration
 	// transmitTimestamps has that of each query on the connection, in order.
 	transmitTimestamps [][8]byte
+	// failedAddresses are resolved addresses, which get no query until all others have failed too.
+	failedAddresses []string
+	timeoutCount    int
+	// resolver is nil for the host's.
+	resolver *net.Resolver
 }
 
 // connectToServer prepares a query to address at the counter value now.
@@ -25,9 +37,35 @@ func (s *querySocket) connectToServer(ctx context.Context, address string, now t
 	if s.Conn == nil || address != s.address || now-s.connectedAt >= maxSocketAge {
 		s.closeConnection()
 		s.address, s.connectedAt, s.transmitTimestamps = address, now, nil
-		s.Conn, err = new(net.Dialer).DialContext(ctx, "udp", address)
+		dialer := net.Dialer{Resolver: s.resolver, Control: s.skipFailedAddress}
+		if s.Conn, err = dialer.DialContext(ctx, "udp", address); err != nil && len(s.failedAddresses) > 0 {
+			s.failedAddresses = nil
+			s.Conn, err = dialer.DialContext(ctx, "udp", address)
+		}
 	}
 	return err
+}
+
+// skipFailedAddress makes a net.Dialer continue with the next address.
+func (s *querySocket) skipFailedAddress(_, address string, _ syscall.RawConn) error {
+	if slices.Contains(s.failedAddresses, address) {
+		return errAddressFailed
+	}
+	return nil
+}
+
+// recordResult takes the result of a query on the connection. A network error, unlike an unusable reply, counts against its address.
+func (s *querySocket) recordResult(err error) {
+	switch _, isNetworkError := errors.AsType[*net.OpError](err); {
+	case errors.Is(err, context.Canceled):
+	case errors.Is(err, context.DeadlineExceeded) && s.timeoutCount+1 < maxTimeoutCount:
+		s.timeoutCount++
+	case errors.Is(err, context.DeadlineExceeded), isNetworkError:
+		s.failedAddresses = append(s.failedAddresses[max(0, len(s.failedAddresses)+1-maxFailedCount):], s.RemoteAddr().String())
+		fallthrough
+	default:
+		s.timeoutCount = 0
+	}
 }
 
 func (s *querySocket) closeConnection() {

@@ -5,10 +5,9 @@ import (
 	"crypto/rand"
 	"crypto/x509"
 	"crypto/x509/pkix"
+	"errors"
 	"testing"
 	"time"
-
-	"github.com/hillcrest-clearing/quorate/internal/testkit/knownbug"
 )
 
 // The CA signs the leaf in month 1, and renews its root with the same key in month 2. The first root expires in month 3.
@@ -23,13 +22,17 @@ func TestExpiredRootBesideItsRenewalRejectsNoChain(t *testing.T) {
 		return requireValue(x509.ParseCertificate(requireValue(x509.CreateCertificate(rand.Reader, &template, &authority, publicKey, key))))
 	}
 	leaf, roots := signCertificate(x509.Certificate{DNSNames: []string{"time.example"}}, 1, 6), x509.NewCertPool()
-	checkChain := func() error {
-		return requireValue(verifyCertificates([]*x509.Certificate{leaf}, roots, "time.example")).checkTime(getMonth(4))
-	}
 	roots.AddCert(signCertificate(authority, 2, 12))
-	if err := checkChain(); err != nil {
-		t.Fatal("with only the renewed root:", err)
-	}
 	roots.AddCert(signCertificate(authority, 0, 3))
-	knownbug.ExpectFailure(t, "F492", checkChain())
+	verified := requireValue(verifyCertificates([]*x509.Certificate{leaf}, roots, "time.example"))
+	for _, month := range []time.Month{4, 1, 5} {
+		if err := verified.checkTime(getMonth(month)); err != nil {
+			t.Errorf("in month %d: %v", month, err)
+		}
+	}
+	for _, month := range []time.Month{0, 7} {
+		if err := verified.checkTime(getMonth(month)); !errors.Is(err, errOutsideValidity) {
+			t.Errorf("error is %v in month %d, expected %v", err, month, errOutsideValidity)
+		}
+	}
 }

@@ -6,7 +6,6 @@ import (
 	"crypto/x509"
 	"crypto/x509/pkix"
 	"encoding/pem"
-	"errors"
 	"fmt"
 	"math/big"
 	"net/http"
@@ -57,7 +56,7 @@ func TestNTSRefusesRevokedCertificate(t *testing.T) {
 
 	validity, err := verifyCertificates([]*x509.Certificate{revoked}, requireValue(readRoots(caFile)), "time.example")
 	var violation error
-	if errors.Join(err, validity.checkTime(now)) == nil {
+	if err == nil && validity.checkTime(now) == nil {
 		violation = fmt.Errorf("the revoked certificate with serial number %d is accepted, expected an error", serialNumber)
 	}
 	knownbug.ExpectFailure(t, "K323", violation)
