@@ -15,6 +15,7 @@ func TestEchoWaitsForASampleFromAfterItsBlock(t *testing.T) {
 		isTimely bool
 	}{
 		"no sample": {-time.Hour, true}, "source within the stamp": {time.Millisecond, true}, "freeze": {time.Second, false},
+		"freeze beyond the expiry": {5 * time.Second, false},
 	} {
 		t.Run(name, func(t *testing.T) {
 			node, root := startNode(t)
@@ -32,7 +33,7 @@ func TestEchoWaitsForASampleFromAfterItsBlock(t *testing.T) {
 			node.voter.Run()
 			vote := node.votes[0].Vote
 			roletest.RequireElements(t, "accepts, isTimely", []bool{vote.Accepts(0), vote.Interval.Latest <= stampEnd}, true, test.isTimely)
-			roletest.RequireEqual(t, "latest", vote.Interval.Latest, arrival.Time.Latest.Add(max(test.lead, 0)))
+			roletest.RequireEqual(t, "latest", vote.Interval.Latest, min(arrival.Time.Latest.Add(max(test.lead, 0)), block.Header.Expiry-1))
 		})
 	}
 }
