@@ -39,7 +39,7 @@ For a successor, this firm's signature is also its approval of the change.`,
 			if isLeaving {
 				check = ceremony.CheckOwnRemoval
 			}
-			if err := check(file, member); err != nil {
+			if err := errors.Join(ceremony.CheckDraft(file), check(file, member)); err != nil {
 				return err
 			} else if printsMessage {
 				return printRosterMessage(command, file)

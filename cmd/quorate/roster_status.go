@@ -1,6 +1,7 @@
 package main
 
 import (
+	"errors"
 	"fmt"
 	"io"
 	"text/tabwriter"
@@ -41,7 +42,7 @@ Exit with 0 if the roster is fully signed, 1 if not, and 2 if FILE is not a read
 				printRosterChanges(output, file)
 			}
 			if err := file.Verify(); err != nil {
-				return err
+				return errors.Join(ceremony.CheckDraft(file), err)
 			}
 			printFullySigned(output, file)
 			return nil
@@ -64,6 +65,9 @@ sender_bytes_per_second  %d
 		limits.MaxStampWidth, limits.MaxReadingWidth, limits.BlockLifetime, limits.WindowBytes, limits.SenderBytesPerSecond)
 	if roster.IsTwoPhase() {
 		fmt.Fprintf(output, "stamp_window             %s\n", limits.StampWindow)
+	}
+	if roster.Protocol != 0 {
+		fmt.Fprintf(output, "protocol                 %d\n", roster.Protocol)
 	}
 	if roster.Start != 0 {
 		fmt.Fprintf(output, "start                    %s\n", roster.Start)

@@ -1,14 +1,14 @@
 package ceremony
 
 import (
-	"errors"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/hillcrest-clearing/quorate/evidence"
 	"github.com/hillcrest-clearing/quorate/internal/keyfile"
-	"github.com/hillcrest-clearing/quorate/internal/testkit/knownbug"
 	"github.com/hillcrest-clearing/quorate/internal/testkit/testroster"
+	"github.com/hillcrest-clearing/quorate/internal/version"
 )
 
 // The collector renames the firm that leaves, and puts its own node key into that entry.
@@ -25,9 +25,39 @@ func TestLeavingFirmSignsNoEntryWithItsIdentityKey(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	var violation error
-	if CheckOwnRemoval(successor, leaving) == nil {
-		violation = errors.New("CheckOwnRemoval accepts a successor that has the firm's identity key under another name")
+	if err := CheckOwnRemoval(successor, leaving); err == nil || !strings.Contains(err.Error(), `"renamed"`) {
+		t.Errorf("CheckOwnRemoval returns %v, expected an error that names the entry with the firm's identity key", err)
 	}
-	knownbug.ExpectFailure(t, "F487", violation)
+}
+
+// The collector gives one member's node key to another, which CreateSuccessor refuses as a key of an earlier epoch.
+func TestEditedDraftWithAnEarlierNodeKeyIsRefused(t *testing.T) {
+	current := testroster.NewGroup(4).NewRosterFile()
+	draft, err := CreateSuccessor(current, Change{Removed: []string{current.Roster.Members[3].Name}, Limits: current.Roster.Limits})
+	if err != nil || CheckDraft(draft) != nil {
+		t.Fatalf("the unedited draft is refused: %v, %v", err, CheckDraft(draft))
+	}
+	terms := draft.Roster.RosterTerms
+	terms.Members = slices.Clone(terms.Members)
+	terms.Members[0].NodeKey = current.Roster.Members[3].NodeKey
+	edited, err := current.NewSuccessor(terms, draft.Addresses)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if err := CheckDraft(edited); err == nil || !strings.Contains(err.Error(), "was in use in epoch 1") {
+		t.Errorf("CheckDraft returns %v, expected a refusal of the node key", err)
+	}
+}
+
+func TestFirstRosterOfALaterProtocolIsRefused(t *testing.T) {
+	first := testroster.NewGroup(4).NewRosterFile()
+	terms := first.Roster.RosterTerms
+	terms.Protocol = version.GetProtocol() + 1
+	edited, err := evidence.NewRosterFile(terms, first.Addresses)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if CheckDraft(first) != nil || CheckDraft(edited) == nil {
+		t.Errorf("CheckDraft returns %v and %v, expected a refusal of only the later protocol", CheckDraft(first), CheckDraft(edited))
+	}
 }

@@ -26,6 +26,17 @@ func CreateRoster(members []Member, limits evidence.Limits) (*evidence.RosterFil
 	return evidence.NewRosterFile(terms, addresses)
 }
 
+// CheckDraft refuses the terms that neither CreateRoster nor CreateSuccessor writes, since the collecting firm can edit a draft.
+func CheckDraft(file *evidence.RosterFile) error {
+	if file.Predecessor != nil {
+		return refuseRetiredKeys(file)
+	} else if protocol := file.Roster.GetProtocol(); protocol > version.GetProtocol() {
+		return fmt.Errorf("the roster needs peer protocol %d, and this program speaks %d: install the release that has created it, "+
+			"or do not sign this roster", protocol, version.GetProtocol())
+	}
+	return nil
+}
+
 // CheckOwnEntry precedes the signature of member. It refuses a roster whose entry for member
 // differs from the member file: with a substituted node key, someone else could publish as member.
 func CheckOwnEntry(file *evidence.RosterFile, member Member) error {

@@ -143,6 +143,11 @@ func CheckOwnRemoval(file *evidence.RosterFile, member Member) error {
 	if _, found := file.Roster.FindMember(member.Name); found || file.Predecessor == nil {
 		return fmt.Errorf("--leave is set, but the roster does not remove %q", member.Name)
 	}
+	for _, entry := range file.Roster.Members { // A signature goes by key, so it would count for that entry too.
+		if entry.IdentityKey == member.IdentityKey {
+			return fmt.Errorf("--leave is set, but the roster has your identity_key under the name %q: do not sign this roster", entry.Name)
+		}
+	}
 	return nil
 }
 
