@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"log/slog"
 	"time"
+
+	"github.com/hillcrest-clearing/quorate/internal/keyfile"
 )
 
 // certificateLoader has the API's TLS certificate. While the files are invalid, as between the
@@ -18,6 +20,9 @@ func newCertificateLoader(certificateFile, keyFile string, logger *slog.Logger) 
 		return nil, nil
 	}
 	return newReloader(logger, func(previous *tls.Certificate) (*tls.Certificate, error) {
+		if err := keyfile.CheckPrivate(keyFile); err != nil {
+			return previous, fmt.Errorf("tls_key_file: %w", err)
+		}
 		certificate, err := tls.LoadX509KeyPair(certificateFile, keyFile)
 		if err != nil {
 			return previous, fmt.Errorf("tls_certificate_file: %w", err)

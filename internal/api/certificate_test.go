@@ -5,6 +5,7 @@ import (
 	"crypto/rand"
 	"crypto/x509"
 	"encoding/pem"
+	"fmt"
 	"os"
 	"path/filepath"
 	"strings"
@@ -34,4 +35,15 @@ func TestCertificateExpiresWithItsIntermediate(t *testing.T) {
 		messages += problem.Message
 	}
 	expectEqual(t, "expiry in "+messages, strings.Contains(messages, template.NotAfter.UTC().Format(time.RFC3339)), true)
+}
+
+func TestRenewedKeyThatOthersCanReadIsReported(t *testing.T) {
+	f := newTLSFixture(t)
+	server := f.startServer().server
+	if err := os.Chmod(f.config.TLSKeyFile, 0o644); err != nil {
+		t.Fatal(err)
+	}
+	waitUntil(t, "the status names the mode of the key", func() bool {
+		return strings.Contains(fmt.Sprint(server.buildStatus(server.takeSnapshot()).Problems), "mode 0644")
+	})
 }

@@ -62,6 +62,18 @@ func (s *Settings) ReadFollowCertificates() (*x509.CertPool, error) {
 	return pool, nil
 }
 
+// ReadToken returns the token to send to the upstream. Its file must pass keyfile.CheckPrivate.
+func (u Upstream) ReadToken() (string, error) {
+	if err := keyfile.CheckPrivate(u.TokenFile); err != nil {
+		return "", err
+	}
+	tokens, err := keyfile.ReadTokens(u.TokenFile)
+	if err != nil {
+		return "", err
+	}
+	return tokens[0], nil
+}
+
 // validateFollow does not quote an invalid item, which could have a password or a token.
 func (n *Node) validateFollow() error {
 	_, err := n.ReadFollowCertificates()
@@ -71,7 +83,7 @@ func (n *Node) validateFollow() error {
 			address.User != nil || strings.ContainsAny(upstream.URL, "?#") || upstream.TokenFile == "" {
 			err = errors.Join(err, fmt.Errorf("item %d of follow is invalid, expected URL=TOKEN_FILE, "+
 				"such as https://node.example:7001=read-token", index+1))
-		} else if _, tokenError := keyfile.ReadTokens(upstream.TokenFile); tokenError != nil {
+		} else if _, tokenError := upstream.ReadToken(); tokenError != nil {
 			err = errors.Join(err, fmt.Errorf("follow: token of %s: %w", upstream.URL, tokenError))
 		}
 	}

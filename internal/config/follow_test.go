@@ -22,7 +22,8 @@ func TestFollowerNeedsNoKeyAndNoTimeSource(t *testing.T) {
 		`follow = ["http://user:secret@a.example=api-token"]`:                       "item 1 of follow",
 		`follow = ["http://a.example"]`:                                             "expected URL=TOKEN_FILE",
 		`follow = ["http://a.example=missing"]`:                                     "token of http://a.example",
-		`follow = []`:                                                               "node_key_file",
+		`follow = ["http://a.example=../roster.json"]`:                              "chmod 600",
+		`follow = []`: "node_key_file",
 	} {
 		writeSettings(t, path, "roster_file = '../roster.json'\n"+settings)
 		_, err := loadNode(path)

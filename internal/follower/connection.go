@@ -12,7 +12,6 @@ import (
 
 	"github.com/hillcrest-clearing/quorate/client"
 	"github.com/hillcrest-clearing/quorate/internal/config"
-	"github.com/hillcrest-clearing/quorate/internal/keyfile"
 	"github.com/hillcrest-clearing/quorate/internal/upstream"
 )
 
@@ -25,12 +24,12 @@ type connection struct {
 
 // openConnection reads the files again, so that a new token or certificate needs no restart.
 func openConnection(settings *config.Node, target config.Upstream) (*connection, error) {
-	tokens, err := keyfile.ReadTokens(target.TokenFile)
+	token, err := target.ReadToken()
 	if err != nil {
 		return nil, err
 	}
 	certificates, err := settings.ReadFollowCertificates()
-	opened := &connection{url: target.URL, token: tokens[0], transport: client.NewTransport()}
+	opened := &connection{url: target.URL, token: token, transport: client.NewTransport()}
 	opened.transport.TLSClientConfig = &tls.Config{RootCAs: certificates}
 	opened.OpenResponse = opened.openResponse
 	return opened, err

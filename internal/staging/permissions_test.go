@@ -1,30 +1,41 @@
 package staging
 
 import (
-	"errors"
 	"log/slog"
 	"os"
 	"testing"
 
-	"github.com/hillcrest-clearing/quorate/internal/testkit/knownbug"
 	"github.com/hillcrest-clearing/quorate/internal/version"
 )
 
-func TestMonitorRunsNoProgramFromADirectoryThatOthersCanWrite(t *testing.T) {
-	directory := t.TempDir()
-	stageScript(t, directory, "v1", version.GetProtocol()+1)
-	refreshWithMode := func(mode os.FileMode) State {
-		if err := os.Chmod(directory, mode); err != nil {
-			t.Fatal(err)
-		}
-		return (&Monitor{Directory: directory, Logger: slog.New(slog.DiscardHandler)}).Refresh(t.Context(), version.GetProtocol())
+func TestNoProgramRunsThatOthersCanWrite(t *testing.T) {
+	const otherUser = 65534
+	changes := map[string]func(directory, path string) error{
+		"directory mode": func(directory, _ string) error { return os.Chmod(directory, 0o777) },
+		"group mode":     func(directory, _ string) error { return os.Chmod(directory, 0o775) },
+		"file mode":      func(_, path string) error { return os.Chmod(path, 0o757) },
 	}
-	if state := refreshWithMode(0o755); !state.IsUsable() {
-		t.Fatalf("the state is %+v with mode 0755, expected a usable program", state)
+	if os.Geteuid() == 0 {
+		changes["directory owner"] = func(directory, _ string) error { return os.Chown(directory, otherUser, 0) }
+		changes["file owner"] = func(_, path string) error { return os.Chown(path, otherUser, 0) }
 	}
-	var violation error
-	if refreshWithMode(0o777).Release != "" {
-		violation = errors.New("the monitor has run a program from a directory with mode 0777")
+	for name, change := range changes {
+		t.Run(name, func(t *testing.T) {
+			directory, protocol := t.TempDir(), version.GetProtocol()+1
+			stageScript(t, directory, "v1", protocol)
+			monitor := &Monitor{Directory: directory, Logger: slog.New(slog.DiscardHandler)}
+			state := monitor.Refresh(t.Context(), protocol)
+			if !state.IsUsable() {
+				t.Fatalf("the state is %+v before the change, expected a usable program", state)
+			} else if err := change(directory, state.Path); err != nil {
+				t.Fatal(err)
+			}
+			if state = monitor.Refresh(t.Context(), protocol); state.Err == nil || state.Release != "" {
+				t.Errorf("the state is %+v, expected an error and no run of the program", state)
+			}
+			if program, err := FindSuccessor(directory, protocol); err == nil || program.Path != "" {
+				t.Errorf("FindSuccessor returns %q and %v, expected an error", program.Path, err)
+			}
+		})
 	}
-	knownbug.ExpectFailure(t, "F488", violation)
 }

@@ -15,6 +15,7 @@ import (
 	"path/filepath"
 	"regexp"
 	"strconv"
+	"syscall"
 	"time"
 
 	"github.com/go-json-experiment/json"
@@ -81,7 +82,25 @@ func selectProgram(directory string, groupProtocol uint64) (selected Program, er
 			selected = program
 		}
 	}
+	if err == nil && selected.Path != "" {
+		if err := errors.Join(checkWriters(directory), checkWriters(selected.Path)); err != nil {
+			return Program{}, err
+		}
+	}
 	return selected, err
+}
+
+// checkWriters requires that only root and this process's user can change the file or directory at path.
+func checkWriters(path string) error {
+	info, err := os.Stat(path)
+	if err != nil {
+		return err
+	} else if permissions := info.Mode().Perm(); permissions&0o022 != 0 { // The group's bits are also the mask of an ACL.
+		return fmt.Errorf("%s has mode %04o, expected no write access for group and others: run `chmod go-w %s`", path, permissions, path)
+	} else if owner := int(info.Sys().(*syscall.Stat_t).Uid); owner != 0 && owner != os.Geteuid() {
+		return fmt.Errorf("%s belongs to user %d, expected root: run `chown root %s` if you trust its content", path, owner, path)
+	}
+	return nil
 }
 
 // FindSuccessor returns the unchanged program of groupProtocol, or none if that is not staged or not later than this program's.
@@ -157,6 +176,8 @@ func Stage(ctx context.Context, directory, source string, groupProtocol uint64) 
 		return program, build, fmt.Errorf("%s is not a regular file, expected a quorate binary", source)
 	}
 	if err := createDirectory(directory); err != nil {
+		return program, build, err
+	} else if err := checkWriters(directory); err != nil {
 		return program, build, err
 	}
 	file, err := os.CreateTemp(directory, ".staging-")
