@@ -27,12 +27,14 @@ import (
 	"github.com/hillcrest-clearing/quorate/internal/disk"
 )
 
-// requestTimeout bounds a request with its retries. uploadTimeout is that for an archive file, and allows 1 MiB a second.
+// requestTimeout bounds the time in which a request with its retries makes no progress, since several can share a slow link.
+// uploadTimeout is that for an archive file, and allows 1 MiB a second. It also bounds the whole of any request.
 const requestTimeout, uploadTimeout = 5 * time.Second, 90 * time.Second
 
 // Bucket is a client of one bucket. Its paths are BUCKET/KEY. It is safe for concurrent use.
 type Bucket struct {
-	client minio.Core
+	client    minio.Core
+	transport *storeTransport
 	// root is Settings.GetRoot, which starts with name.
 	name, root string
 	// retryAt is nil, or the time until which requests fail at once after a timeout, so that reads do not queue behind a stall.
@@ -46,16 +48,16 @@ func NewBucket(settings Settings) (*Bucket, error) {
 	if _, credentialsError := provider.Retrieve(); err != nil || credentialsError != nil {
 		return nil, errors.Join(err, credentialsError)
 	}
+	transport := newStoreTransport(provider)
 	client, err := minio.NewCore(endpoint.Host, &minio.Options{
 		Creds: credentials.New(provider), Secure: endpoint.Scheme == "https", Region: settings.Region, MaxRetries: 3,
-		// The library's transport takes a proxy from the environment.
-		Transport: &http.Transport{DisableCompression: true, MaxIdleConnsPerHost: 16, IdleConnTimeout: time.Minute},
+		Transport: transport,
 	})
 	if err != nil {
 		return nil, fmt.Errorf("archive_endpoint: %w", err)
 	}
 	client.SetS3EnableDualstack(false) // It would replace the host of an Amazon endpoint.
-	return &Bucket{client: *client, name: name, root: settings.GetRoot()}, nil
+	return &Bucket{client: *client, transport: transport, name: name, root: settings.GetRoot()}, nil
 }
 
 // newUnavailableError does not wrap cause, in which a caller could find fs.ErrNotExist or io.ErrUnexpectedEOF.
@@ -69,21 +71,24 @@ func newUnavailableError(operation, path string, cause error) error {
 	return &fs.PathError{Op: operation, Path: path, Err: fmt.Errorf("%w: %s", disk.ErrUnavailable, text)}
 }
 
-// sendRequest calls send with the key of path. Each error is a disk.ErrUnavailable.
+// sendRequest calls send with the key of path, and ends it after timeout without progress. Each error is a disk.ErrUnavailable.
 func (b *Bucket) sendRequest(
 	ctx context.Context, timeout time.Duration, operation, path string, send func(ctx context.Context, key string) error,
 ) error {
 	if retryAt := b.retryAt.Load(); retryAt != nil && time.Now().Before(*retryAt) {
 		return newUnavailableError(operation, path, context.DeadlineExceeded)
 	}
-	ctx, cancel := context.WithTimeout(ctx, timeout)
+	ctx, cancel := context.WithTimeout(ctx, uploadTimeout)
 	defer cancel()
+	ctx, stop := withProgressTimeout(ctx, timeout)
+	defer stop()
 	_, key, _ := strings.Cut(path, "/")
 	err := send(ctx, key)
-	if errors.Is(ctx.Err(), context.DeadlineExceeded) {
+	if errors.Is(context.Cause(ctx), context.DeadlineExceeded) {
 		b.retryAt.Store(new(time.Now().Add(requestTimeout)))
+		b.transport.base.CloseIdleConnections() // What has ended this connection may have ended them too.
 	}
-	if err = cmp.Or(ctx.Err(), err); err != nil { // The library ends a listing without an error when ctx ends.
+	if err = cmp.Or(context.Cause(ctx), err); err != nil { // The library ends a listing without an error when ctx ends.
 		return newUnavailableError(operation, path, err)
 	}
 	return nil
@@ -107,7 +112,7 @@ func (b *Bucket) listObjects(prefix string) (map[string]fileInfo, error) {
 
 // readRange returns size bytes from offset, or fewer at the end of the object.
 func (b *Bucket) readRange(path string, offset int64, size int) (data []byte, err error) {
-	isMissing := false
+	mayBeMissing := false
 	err = b.sendRequest(context.Background(), requestTimeout, "read", path, func(ctx context.Context, key string) error {
 		var options minio.GetObjectOptions
 		if err := options.SetRange(offset, offset+int64(size)-1); err != nil {
@@ -116,7 +121,7 @@ func (b *Bucket) readRange(path string, offset int64, size int) (data []byte, er
 		body, _, header, err := b.client.GetObject(ctx, b.name, key, options)
 		if response := minio.ToErrorResponse(err); response.StatusCode == http.StatusRequestedRangeNotSatisfiable {
 			return nil
-		} else if isMissing = response.Code == minio.NoSuchKey; err != nil {
+		} else if mayBeMissing = response.Code == minio.NoSuchKey || response.Code == minio.AccessDenied; err != nil {
 			return err
 		}
 		defer body.Close()
@@ -126,7 +131,8 @@ func (b *Bucket) readRange(path string, offset int64, size int) (data []byte, er
 		data, err = io.ReadAll(io.LimitReader(body, int64(size)))
 		return err
 	})
-	if isMissing { // The library also reports a proxy's 404 as NoSuchKey.
+	// The library also reports a proxy's 404 as NoSuchKey, and a store that limits listings to a prefix answers AccessDenied.
+	if mayBeMissing {
 		objects, listError := b.listObjects(path)
 		if _, exists := objects[""]; listError == nil && !exists {
 			return nil, &fs.PathError{Op: "read", Path: path, Err: fs.ErrNotExist}

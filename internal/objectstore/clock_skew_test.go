@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"github.com/hillcrest-clearing/quorate/internal/objectstore"
-	"github.com/hillcrest-clearing/quorate/internal/testkit/knownbug"
+	"github.com/hillcrest-clearing/quorate/internal/testkit/s3server"
 )
 
 // listSkewedBucket lists a bucket whose clock is offset ahead of the host's. Like S3, it refuses a skew above 15 minutes.
@@ -30,14 +30,34 @@ func listSkewedBucket(t *testing.T, offset time.Duration) (err error) {
 	settings := objectstore.Settings{URL: "s3://bulletins/node", Endpoint: server.URL, CredentialsFile: filepath.Join(t.TempDir(), "keys")}
 	const credentials = "[default]\naws_access_key_id = a\naws_secret_access_key = b\n"
 	requireNoError(t, os.WriteFile(settings.CredentialsFile, []byte(credentials), 0o600))
-	fileSystem := openFS(t, settings)
-	for range 2 { // The first response may be what corrects the time.
-		_, err = fileSystem.List(settings.GetRoot())
-	}
+	_, err = openFS(t, settings).List(settings.GetRoot())
 	return err
 }
 
 func TestBucketNeedsNoCorrectHostClock(t *testing.T) {
-	requireNoError(t, listSkewedBucket(t, 0))
-	knownbug.ExpectFailure(t, "F491", listSkewedBucket(t, 20*time.Minute))
+	for _, offset := range []time.Duration{0, 20 * time.Minute, -30 * 365 * 24 * time.Hour} {
+		requireNoError(t, listSkewedBucket(t, offset))
+	}
+}
+
+// checkCorrectedSignatures lets the real store, which tolerates the offset, verify the signatures.
+func checkCorrectedSignatures(t *testing.T, server *s3server.Server) {
+	t.Helper()
+	server.SetFault(func(writer http.ResponseWriter, request *http.Request, forward http.Handler) {
+		now := time.Now().Add(10 * time.Minute).UTC()
+		if signedAt, _ := time.Parse("20060102T150405Z", request.Header.Get("X-Amz-Date")); now.Sub(signedAt).Abs() > 5*time.Minute {
+			writer.Header().Set("Date", now.Format(http.TimeFormat))
+			writer.WriteHeader(http.StatusForbidden)
+		} else {
+			forward.ServeHTTP(writer, request)
+		}
+	})
+	defer server.SetFault(nil)
+	fileSystem, path := openFS(t, server.Settings), server.Settings.GetRoot()+"/skewed/ä +@%=&"
+	requireNoError(t, storeFile(fileSystem, path, generateContent(100_000)))
+	if info, err := fileSystem.Stat(path); err != nil || info.Size() != 100_000 {
+		t.Errorf("Stat returns %+v and %v, expected the stored file", info, err)
+	}
+	_, err := readFile(fileSystem, path)
+	requireNoError(t, err)
 }

@@ -68,6 +68,8 @@ func TestBucket(t *testing.T) {
 	t.Run("files of each size", func(t *testing.T) { checkFileSizes(t, server) })
 	t.Run("listings", func(t *testing.T) { checkListings(t, server) })
 	t.Run("failures are never absence", func(t *testing.T) { checkFailures(t, server) })
+	t.Run("corrected signatures", func(t *testing.T) { checkCorrectedSignatures(t, server) })
+	t.Run("denied reads", func(t *testing.T) { checkDeniedReads(t, server) })
 	t.Run("stalls", func(t *testing.T) { checkStalls(t, server) })
 }
 
@@ -168,6 +170,26 @@ func checkFailures(t *testing.T, server *s3server.Server) {
 	_, listError := openFS(t, settings).List("absent")
 	_, readError := readFile(openFS(t, settings), "absent/file")
 	checkUnavailable(t, truncationError, listError, readError)
+}
+
+func checkDeniedReads(t *testing.T, server *s3server.Server) {
+	t.Helper()
+	server.SetFault(func(writer http.ResponseWriter, request *http.Request, forward http.Handler) {
+		if request.Header.Get("Range") == "" {
+			forward.ServeHTTP(writer, request)
+			return
+		}
+		writer.WriteHeader(http.StatusForbidden)
+		_, _ = io.WriteString(writer, "<Error><Code>AccessDenied</Code></Error>")
+	})
+	defer server.SetFault(nil)
+	fileSystem, path := openFS(t, server.Settings), server.Settings.GetRoot()+"/denied/file"
+	if _, err := readFile(fileSystem, path); !errors.Is(err, fs.ErrNotExist) {
+		t.Errorf("the error for a missing key is %v, expected fs.ErrNotExist", err)
+	}
+	requireNoError(t, storeFile(fileSystem, path, []byte{1}))
+	_, err := readFile(fileSystem, path)
+	checkUnavailable(t, err)
 }
 
 func checkStalls(t *testing.T, server *s3server.Server) {
