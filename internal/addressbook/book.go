@@ -46,6 +46,8 @@ type Book struct {
 	state storedState
 	// revision counts the changes of state.
 	revision uint64
+	// hasOwnScope is true for the scopes of the addresses in this node's rosters and settings.
+	hasOwnScope [scopeCount]bool
 }
 
 // updateEntry requires mutex. update must not modify the elements of a list.
@@ -114,6 +116,7 @@ func (b *Book) NewView(config ViewConfig) *View {
 		view.members = append(view.members, viewMember{
 			name: member.Name, override: config.GetOverride(member.Name),
 			rosterAddresses: listDistinct([]string{config.Addresses[index], received.ByName[member.Name], adopted.ByName[member.Name]}),
+			ownAddresses:    []string{config.GetOverride(member.Name), config.Addresses[index], adopted.ByName[member.Name]},
 		})
 	}
 	view.ownRecord = signRecord(config.Roster, config.Key, config.Addresses[config.Self]).appendFields(nil)
@@ -121,6 +124,9 @@ func (b *Book) NewView(config ViewConfig) *View {
 	b.fileMutex.Lock()
 	defer b.fileMutex.Unlock()
 	b.mutex.Lock()
+	for _, member := range view.members {
+		b.addOwnScopes(member.ownAddresses...)
+	}
 	maps.DeleteFunc(b.state.Members, func(name string, _ entry) bool {
 		_, isMember := config.Roster.FindMember(name)
 		return !isMember && adopted.ByName[name] == ""

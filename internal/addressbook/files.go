@@ -67,6 +67,7 @@ func (b *Book) addInstalled(addresses map[string]string) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	for name, address := range addresses {
+		b.addOwnScopes(address)
 		b.updateEntry(name, func(e *entry) { e.Installed = prependAddress(e.Installed, address, maxInstalledCount) })
 	}
 }

@@ -2,16 +2,15 @@ package addressbook
 
 import (
 	"fmt"
+	"net/netip"
 	"path/filepath"
-	"slices"
 	"testing"
 
-	"github.com/hillcrest-clearing/quorate/internal/testkit/knownbug"
 	"github.com/hillcrest-clearing/quorate/internal/testkit/testroster"
 )
 
-// The transport dials each candidate. This test opens no connection.
-func TestAnnouncedLoopbackAddressIsNoCandidateInARemoteGroup(t *testing.T) {
+// This test opens no connection.
+func TestAnnouncedAddressNeedsAScopeThatTheRosterUses(t *testing.T) {
 	group, directory := testroster.NewGroup(4), t.TempDir()
 	file := group.NewRosterFile()
 	for member := range file.Addresses {
@@ -23,9 +22,18 @@ func TestAnnouncedLoopbackAddressIsNoCandidateInARemoteGroup(t *testing.T) {
 	})
 	const announcedPort = 10
 	view.HandleRecord(1, encodeRecord(group, 1, announcedPort))
-	var violation error
-	if candidates := view.ListCandidates(1); slices.Contains(candidates, formatAddress(announcedPort)) {
-		violation = fmt.Errorf("candidates of member 1 are %v, expected no loopback address", candidates)
+	announced, own := formatAddress(announcedPort), file.Addresses[2]
+	checkAllowed := func(address, ip string, expected bool) {
+		t.Helper()
+		if err := view.CheckDestination(address, netip.MustParseAddr(ip)); (err == nil) != expected {
+			t.Errorf("the result for %s at %s is %v, expected a refusal: %t", address, ip, err, !expected)
+		}
 	}
-	knownbug.ExpectFailure(t, "K320", violation)
+	for _, ip := range []string{"127.0.0.1", "::1", "::ffff:127.0.0.1", "0.0.0.0", "169.254.0.1", "fe80::1", "10.0.0.1", "100.64.0.1"} {
+		checkAllowed(announced, ip, false)
+	}
+	checkAllowed(announced, "192.0.2.1", true)
+	checkAllowed(own, "10.0.0.2", true)
+	checkAllowed(announced, "10.0.0.1", true)
+	checkAllowed(announced, "127.0.0.1", false)
 }

@@ -17,6 +17,8 @@ type View struct {
 type viewMember struct {
 	name, override  string
 	rosterAddresses []string
+	// ownAddresses are those of override and rosterAddresses that no peer has sent.
+	ownAddresses []string
 	// announced is the record of the member's last handshake, and relayed the last one that another member has sent. Each may be zero.
 	announced, relayed record
 }
@@ -29,6 +31,11 @@ func (v *View) ListCandidates(member int) []string {
 	if known.override != "" {
 		return []string{known.override}
 	}
+	return v.listKnownAddresses(known)
+}
+
+// listKnownAddresses requires the book's mutex.
+func (v *View) listKnownAddresses(known *viewMember) []string {
 	stored := v.book.state.Members[known.name]
 	announced, relayed := []string{stored.Announced}, []string{known.relayed.address}
 	return listDistinct(stored.Confirmed, announced, known.rosterAddresses, stored.Installed, relayed)

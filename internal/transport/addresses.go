@@ -3,6 +3,7 @@ package transport
 import (
 	"fmt"
 	"maps"
+	"net/netip"
 	"slices"
 )
 
@@ -10,6 +11,8 @@ import (
 type AddressBook interface {
 	// ListCandidates returns each HOST:PORT at which member may answer, the likeliest first. A member without one is never dialed.
 	ListCandidates(member int) []string
+	// CheckDestination returns an error to prevent a connection to ip, which address has resolved to.
+	CheckDestination(address string, ip netip.Addr) error
 	// ConfirmAddress is called when member has proved its key at address.
 	ConfirmAddress(member int, address string)
 	// GetOwnRecord returns what each handshake passes to HandleRecord at the peer, even if that peer then refuses the connection.
@@ -27,6 +30,9 @@ func (a FixedAddresses) ListCandidates(member int) []string {
 	}
 	return []string{a[member]}
 }
+
+// CheckDestination implements AddressBook.
+func (FixedAddresses) CheckDestination(string, netip.Addr) error { return nil }
 
 // ConfirmAddress implements AddressBook.
 func (FixedAddresses) ConfirmAddress(int, string) {}

@@ -4,7 +4,9 @@ import (
 	"context"
 	"math/rand/v2"
 	"net"
+	"net/netip"
 	"slices"
+	"syscall"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -74,7 +76,14 @@ func (p *peer) dialCandidate(ctx context.Context, target *candidate) {
 }
 
 func (n *Network) dialAddress(ctx context.Context, address string) (net.Conn, error) {
-	return (&net.Dialer{Timeout: n.limits.connectTimeout, KeepAlive: -1}).DialContext(ctx, "tcp", address)
+	checkDestination := func(_, resolved string, _ syscall.RawConn) error {
+		destination, err := netip.ParseAddrPort(resolved)
+		if err != nil {
+			return err
+		}
+		return n.config.Addresses.CheckDestination(address, destination.Addr())
+	}
+	return (&net.Dialer{Timeout: n.limits.connectTimeout, KeepAlive: -1, Control: checkDestination}).DialContext(ctx, "tcp", address)
 }
 
 // startDialers dials the next n/2 members, modulo n, and the others once those connections have settled.
