@@ -9,8 +9,6 @@ import (
 	"strings"
 	"testing"
 	"time"
-
-	"github.com/hillcrest-clearing/quorate/internal/testkit/knownbug"
 )
 
 // setSourceDay sets n's source to noon of that day of April 2061.
@@ -45,7 +43,9 @@ func TestDocumentedDownloadProvesTheDayBeforeIdleDays(t *testing.T) {
 	n.publishBulletin(t, object{"body": "before"}, http.StatusCreated)
 	waitUntil(t, "the archive has a checkpoint", func() bool { return len(listMatches(t, n.getPath(checkpointPattern))) > 0 })
 	advanceToDay(t, n, 7)
-	_ = waitForFile(t, n, "archive/checkpoints/2061-04-07/*.checkpoint") // The result of verify shows its absence.
+	waitUntil(t, "the archive has a checkpoint of the idle day", func() bool {
+		return len(listMatches(t, n.getPath("archive/checkpoints/2061-04-07/*.checkpoint"))) > 0
+	})
 	advanceToDay(t, n, 9)
 	n.publishBulletin(t, object{"body": "after"}, http.StatusCreated)
 	verifyArchive := func() error {
@@ -71,5 +71,5 @@ func TestDocumentedDownloadProvesTheDayBeforeIdleDays(t *testing.T) {
 	if len(listArchiveFiles(t, n)) == 0 {
 		t.Fatal("the filter selects no archive file, expected that of day 6")
 	}
-	knownbug.ExpectFailure(t, "F497", verifyArchive())
+	requireNoError(t, verifyArchive())
 }

@@ -162,6 +162,22 @@ groups:
           summary: "{{ $labels.instance }} cannot write a file in its data directory, such as the synchronization log."
           action: Run `quorate status` for the path and the cause, and correct its permissions or free space.
 
+      - alert: QuorateAuditLogFailed
+        expr: quorate_problem{code="audit_log_failed"} == 1
+        for: 30s
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $labels.instance }} cannot write its audit log, so named tokens cannot publish."
+          action: Run `quorate status` for the path and the cause, and correct its permissions or free space.
+
+      - alert: QuorateLastingWarning
+        expr: quorate_problem{code=~"upstream_failed|staged_binary_unusable"} == 1
+        for: 15m
+        labels: { severity: warning }
+        annotations:
+          summary: "The status of {{ $labels.instance }} has had {{ $labels.code }} for 15 minutes."
+          action: Follow `quorate status`.
+
       - alert: QuorateHistoryUnavailable
         expr: quorate_problem{code="history_unavailable"} == 1
         for: 5m

@@ -3,6 +3,7 @@ package main
 import (
 	"errors"
 	"fmt"
+	"path/filepath"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -12,6 +13,7 @@ import (
 	"github.com/hillcrest-clearing/quorate/internal/objectstore"
 	"github.com/hillcrest-clearing/quorate/internal/store/periodfile"
 	"github.com/hillcrest-clearing/quorate/internal/terminal"
+	"github.com/hillcrest-clearing/quorate/internal/textfile"
 )
 
 func newArchiveCommand() *cobra.Command {
@@ -56,6 +58,8 @@ func initializeDirectory(command *cobra.Command, path string) error {
 		return newUsageError(errors.New("DIRECTORY is empty, expected a path"))
 	} else if err := config.ValidatePath("DIRECTORY", path); err != nil {
 		return newUsageError(err)
+	} else if err := textfile.CreateDirectory(filepath.Dir(filepath.Clean(path)), 0o755); err != nil { // The node's user must pass it.
+		return err
 	} else if err := periodfile.MarkRoot(disk.OS, path); err != nil {
 		return err
 	}

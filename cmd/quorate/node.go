@@ -126,6 +126,11 @@ func checkNode(command *cobra.Command, configPath string) error {
 		fmt.Fprintf(output, "WARNING: this binary speaks peer protocol %d, and the group %d. It would only serve its records.\n",
 			own, group)
 	}
+	if settings.IsFollower() && settings.StandbyFor != "" {
+		if err := config.CheckStandby(configPath, command.Flags()); err != nil {
+			fmt.Fprintf(output, "WARNING: this standby could not start as %s: %v\n", settings.StandbyFor, err)
+		}
+	}
 	if inspection.IsLocked {
 		fmt.Fprintf(output, "A running node uses %s. Another can start only after it stops.\n", settings.DataDirectory)
 	}

@@ -1,14 +1,12 @@
 package main
 
 import (
-	"errors"
 	"os/exec"
 	"path/filepath"
 	"strings"
 	"testing"
 
 	"github.com/hillcrest-clearing/quorate/internal/localcluster"
-	"github.com/hillcrest-clearing/quorate/internal/testkit/knownbug"
 )
 
 func TestCheckOfAStandbyFindsAnInvalidTimeSource(t *testing.T) {
@@ -21,10 +19,12 @@ func TestCheckOfAStandbyFindsAnInvalidTimeSource(t *testing.T) {
 	const invalidSource = "--time-source=npt://127.0.0.1"
 	runQuorate(t, 0, append(member, follow)...)
 	runQuorate(t, exitCodeUsage, append(member, invalidSource)...)
-	var violation error
-	output, _ := exec.CommandContext(t.Context(), "quorate", append(member, follow, invalidSource)...).CombinedOutput()
-	if !strings.Contains(string(output), "time_source") {
-		violation = errors.New("the check does not name time_source: " + string(output))
+	otherKey := "--node-key-file=" + filepath.Join(localcluster.GetNodeDirectory(options.Directory, 1), "node.key")
+	for flag, expected := range map[string]string{invalidSource: "time_source", otherKey: "the key of node-1", "--log-format=text": ""} {
+		output, err := exec.CommandContext(t.Context(), "quorate", append(member, follow, flag)...).CombinedOutput()
+		_, warning, hasWarning := strings.Cut(string(output), "WARNING")
+		if err != nil || hasWarning != (expected != "") || !strings.Contains(warning, expected) {
+			t.Errorf("the check with %s returns %v and prints %q, expected the warning %q", flag, err, output, expected)
+		}
 	}
-	knownbug.ExpectFailure(t, "F498", violation)
 }

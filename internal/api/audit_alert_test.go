@@ -2,12 +2,9 @@ package api
 
 import (
 	"bytes"
-	"errors"
 	"os"
 	"regexp"
 	"testing"
-
-	"github.com/hillcrest-clearing/quorate/internal/testkit/knownbug"
 )
 
 // packaging/alerts.yml selects each error, and the warnings whose codes it names.
@@ -21,10 +18,8 @@ func TestAlertRuleSelectsAFailedAuditLog(t *testing.T) {
 		metric = regexp.MustCompile(`quorate_problem\{code="audit_log_failed".* 1`).Find(f.sendRequest("GET /metrics", "").body)
 		return metric != nil
 	})
-	var violation error
 	rules := requireValue(os.ReadFile("../../packaging/alerts.yml"))(t)
 	if !bytes.Contains(metric, []byte(`severity="error"`)) && !regexp.MustCompile("expr: .*audit_log_failed").Match(rules) {
-		violation = errors.New("no alert rule selects " + string(metric))
+		t.Errorf("no alert rule selects %s", metric)
 	}
-	knownbug.ExpectFailure(t, "F496", violation)
 }

@@ -219,12 +219,16 @@ func (m *Member) scheduleCollection(now time.Duration, view *View) {
 	}
 }
 
-// needsCheckpoint reports whether the current period has none, and the group has advanced since the last.
+// needsCheckpoint reports whether the current period has none, and the group has advanced or a day has begun since the last.
+// So the files of a day and its neighbors prove that day, even if the group is idle.
 func (m *Member) needsCheckpoint(view *View) bool {
 	if m.kept == nil {
 		return slices.ContainsFunc(view.Delivered, func(length evidence.ChainLength) bool { return length.LastSequence > 0 })
 	}
-	return computePeriodIndex(view.Time.Earliest) > computePeriodIndex(m.kept.Earliest) && !coversLengths(m.kept.Lengths, view.Delivered)
+	margin := 2 * m.roster.Limits.BlockLifetime // The checkpoint that ends a period is that much later.
+	computeDayIndex := func(instant evidence.Time) int64 { return int64(instant.Add(-margin)) / int64(24*time.Hour) }
+	return computePeriodIndex(view.Time.Earliest) > computePeriodIndex(m.kept.Earliest) &&
+		(!coversLengths(m.kept.Lengths, view.Delivered) || computeDayIndex(view.Time.Earliest) > computeDayIndex(m.kept.Earliest))
 }
 
 // isNarrow reports whether checkpoint is no wider than one of an honest collector with usual clocks. A quorum signs any width.

@@ -43,6 +43,24 @@ func LoadNode(path string, flags *pflag.FlagSet) (*Node, error) {
 	if err != nil {
 		return nil, err
 	}
+	return l.loadNode()
+}
+
+// CheckStandby returns what would keep the standby with the arguments of LoadNode from starting as its member, without follow.
+func CheckStandby(path string, flags *pflag.FlagSet) error {
+	l, err := loadSettings(path, flags)
+	if err != nil {
+		return err
+	}
+	l.Follow = nil
+	promoted, err := l.loadNode()
+	if err == nil && promoted.GetName() != l.StandbyFor {
+		return fmt.Errorf("node_key_file has the key of %s, expected that of %s", promoted.GetName(), l.StandbyFor)
+	}
+	return err
+}
+
+func (l *loader) loadNode() (*Node, error) {
 	node := &Node{
 		Settings:               l.Settings,
 		hasDefaultPollInterval: !l.flags.Changed("time-poll-interval"), hasDefaultRoundAge: !l.flags.Changed("max-round-age"),

@@ -16,25 +16,27 @@ import (
 )
 
 // replaceElement returns the DER data with each element that equals old replaced, and the lengths around it corrected.
-func replaceElement(t *testing.T, data []byte, old, replacement asn1.ObjectIdentifier) (replaced []byte) {
+func replaceElement(t *testing.T, data, old, replacement []byte) (replaced []byte) {
 	t.Helper()
 	for len(data) > 0 {
 		var element asn1.RawValue
-		var identifier asn1.ObjectIdentifier
 		rest, err := asn1.Unmarshal(data, &element)
 		requireSuccess(t, err)
-		var value any = element
-		if _, err := asn1.Unmarshal(element.FullBytes, &identifier); err == nil && identifier.Equal(old) {
-			value = replacement
+		if bytes.Equal(element.FullBytes, old) {
+			element.FullBytes = replacement
 		} else if element.IsCompound {
 			element.Bytes, element.FullBytes = replaceElement(t, element.Bytes, old, replacement), nil
-			value = element
 		}
-		encoded, err := asn1.Marshal(value)
-		requireSuccess(t, err)
-		data, replaced = rest, append(replaced, encoded...)
+		data, replaced = rest, append(replaced, encodeValue(t, element)...)
 	}
 	return replaced
+}
+
+func encodeValue(t *testing.T, value any) []byte {
+	t.Helper()
+	encoded, err := asn1.Marshal(value)
+	requireSuccess(t, err)
+	return encoded
 }
 
 func TestUnsignedFieldsOfATokenCannotWeakenIt(t *testing.T) {
@@ -49,8 +51,16 @@ func TestUnsignedFieldsOfATokenCannotWeakenIt(t *testing.T) {
 	}
 	_, err := parseToken(signToken(crypto.SHA256), imprint)
 	requireSuccess(t, err)
-	_, err = parseToken(replaceElement(t, signToken(crypto.SHA1), pkcs7.OIDDigestAlgorithmSHA1, pkcs7.OIDDigestAlgorithmECDSASHA1), imprint)
+	_, err = parseToken(replaceElement(t, signToken(crypto.SHA1),
+		encodeValue(t, pkcs7.OIDDigestAlgorithmSHA1), encodeValue(t, pkcs7.OIDDigestAlgorithmECDSASHA1)), imprint)
 	expectError(t, err, "not SHA-1")
+
+	extra := []byte{0xa2, 2, asn1.TagNull, 0} // The tag is that of an attribute certificate.
+	parsed, err := parseToken(replaceElement(t, signToken(crypto.SHA256), authority.Certificate.Raw,
+		slices.Concat(authority.Certificate.Raw, extra)), imprint)
+	if requireSuccess(t, err); !bytes.Contains(parsed.response, extra) {
+		t.Error("the token's response lacks the attribute certificate, expected the authority's own bytes")
+	}
 
 	// This certificate has the same issuer, serial number and key.
 	other := slices.Clone(authority.Certificate.Raw)

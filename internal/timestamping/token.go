@@ -48,7 +48,7 @@ func parseToken(response []byte, imprint evidence.Digest) (_ *token, err error) 
 			err = fmt.Errorf("malformed RFC 3161 response: %v", cause)
 		}
 	}()
-	parsed, err := timestamp.ParseResponse(response) // It verifies the signature if the token has certificates.
+	parsed, err := timestamp.ParseResponse(removeOtherCertificates(response)) // It verifies the signature if there are certificates.
 	if err != nil {
 		return nil, fmt.Errorf("no valid RFC 3161 token: %w", err)
 	}

@@ -155,6 +155,7 @@ public final class CheckClient {
 
     private static void testInvalidArgumentsAreRefused() {
         requireException(IllegalArgumentException.class, () -> new Client("node:7001", TOKEN));
+        new Client("http://desk_node:7001", TOKEN); // It sends nothing, and must not throw.
         requireException(IllegalArgumentException.class, () -> new Client(URL, "a\nb"));
         requireException(IllegalArgumentException.class, () -> new Content("\ud83d"));
         String valid = " {\"after\": {\"a\\u0062\\/\": 7}, \"other\": [1.5e3, null, true, {}]}";

@@ -37,7 +37,8 @@ final class Transport {
     private final SSLSocketFactory socketFactory;
 
     Transport(String url, String token, SSLSocketFactory socketFactory) {
-        if (!url.matches("https?://[^?#]+") || URI.create(url).getHost() == null) {
+        // URI finds no host in a name with an underscore, which URL and container networks accept.
+        if (!url.matches("https?://[^?#]+") || URI.create(url.replace('_', 'x')).getHost() == null) {
             throw new IllegalArgumentException("url is " + Json.formatValue(url) + ", expected http://HOST:PORT or https://HOST:PORT");
         } else if (!token.strip().matches("[ -~]+")) {
             throw new IllegalArgumentException(
