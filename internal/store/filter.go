@@ -95,12 +95,17 @@ func (f *Filter) selectTerms(a *archive, first, end uint64) (terms []index.Term,
 // listTopicTerms returns those of the filter's topics from the ordinal first on, or nil if they are too many.
 func (f *Filter) listTopicTerms(a *archive, first uint64) ([]index.Term, error) {
 	hashes := map[index.Term]bool{}
-	err := f.visitTopicHashes(a, first, func(hash index.Term) bool {
+	listing := f.startTopicListing(a, first, func(hash index.Term) bool {
 		hashes[hash] = true
 		return len(hashes) <= MaxTopicCount
 	})
-	if err != nil || len(hashes) > MaxTopicCount {
-		return nil, err
+	for !listing.isComplete() && len(hashes) <= MaxTopicCount {
+		if err := listing.visitNextTopics(a, MaxTopicCount+1); err != nil {
+			return nil, err
+		}
+	}
+	if len(hashes) > MaxTopicCount {
+		return nil, nil
 	}
 	terms := make([]index.Term, 0, len(hashes))
 	for hash := range hashes {

@@ -115,6 +115,9 @@ func (t *keyTable) isNeeded(digest keyDigest, latest evidence.Time) bool {
 	return latest >= state.Latest || !state.OverlapsPrevious && latest >= state.earliest
 }
 
+// topicEntryFactor entries of topics cost about as much as one of a series.
+const topicEntryFactor = 8
+
 // seriesID names the bulletins of one key and topic in one part of the index.
 type seriesID struct {
 	digest    keyDigest
@@ -136,14 +139,17 @@ type seriesScan struct {
 	table *keyTable
 	// recent has the entries of both kinds of series that were in memtables at the start.
 	recent index.Entries
-	// topicBits is nil if the filter selects all topics.
-	topicBits map[uint64]bool
+	// listing fills topics. It is nil if the filter selects all topics. Until it is complete, the scan reads the series of all.
+	listing *topicListing
+	topics  topicSet
 	// isRead has the ordinals of the links that were read. One link can have thousands of keys.
 	isRead map[uint64]bool
-	// next is the keyDigest.high at which the scan continues.
-	next index.Term
-	// resumeTimes has, for each series within which a step has ended, the time above which it is read.
+	// next is the entry of index.KindSeries at which the scan continues.
+	next index.Position
+	// resumeTimes has, for each series from next on that an earlier step has begun, the time above which it is read.
 	resumeTimes map[seriesID]evidence.Time
+	// hasAdvanced is true once the current step has begun a series.
+	hasAdvanced bool
 }
 
 func (s *seriesScan) addMatches(ctx context.Context) error {
@@ -153,10 +159,14 @@ func (s *seriesScan) addMatches(ctx context.Context) error {
 	var outdated periodfile.Span
 	err := s.runStep(ctx, func(a *archive) error {
 		outdated = a.getOutdated() // The index has the other links from now on.
-		return s.prepareScan(a)
+		s.prepareScan(a)
+		return nil
 	})
-	for s.next = s.table.first; err == nil && s.next <= s.table.last; {
-		err = s.runStep(ctx, s.readNextKeys)
+	// The steps alternate, so a prefix of millions of topics costs at most as much as reading the series of all topics.
+	for s.next.Term = index.KindSeries | s.table.first; err == nil && s.next.Precedes(s.getEnd()); {
+		if err = s.runStep(ctx, s.listNextTopics); err == nil {
+			err = s.runStep(ctx, s.readNextKeys)
+		}
 	}
 	if err == nil {
 		err = s.readSpan(ctx, max(s.first, outdated.First), min(s.end.linkCount, outdated.End))
@@ -189,7 +199,7 @@ func (s *seriesScan) readSpan(ctx context.Context, first, end uint64) (err error
 	return err
 }
 
-func (s *seriesScan) prepareScan(a *archive) error {
+func (s *seriesScan) prepareScan(a *archive) {
 	runs, memtables := a.acquireRuns(math.MaxUint64)
 	releaseRuns(runs)
 	s.recent = slices.Concat(
@@ -198,79 +208,88 @@ func (s *seriesScan) prepareScan(a *archive) error {
 	if s.isRead, s.resumeTimes = map[uint64]bool{}, map[seriesID]evidence.Time{}; s.Filter.Range != nil {
 		s.maxLatest = min(s.maxLatest, max(s.Filter.Range.Latest, s.Filter.Range.Latest.Add(a.roster.Limits.MaxStampWidth)))
 	}
-	if !s.Filter.hasTopics() {
-		return nil
+	if s.Filter.hasTopics() {
+		s.listing = s.Filter.startTopicListing(a, 0, s.topics.addHash)
 	}
-	s.topicBits = map[uint64]bool{}
-	return s.Filter.visitTopicHashes(a, 0, func(hash index.Term) bool {
-		s.topicBits[uint64(hash)&seriesTopicMask] = true
-		return true
-	})
+}
+
+// getEnd returns the position after the series of the table's keys.
+func (s *seriesScan) getEnd() index.Position {
+	return index.Position{Term: index.KindSeries + s.table.last + 1}
+}
+
+// listNextTopics is one step.
+func (s *seriesScan) listNextTopics(a *archive) (err error) {
+	for deadline := newStepDeadline(); s.listing != nil && !s.listing.isComplete() && err == nil; {
+		if err = s.listing.visitNextTopics(a, topicEntryFactor*a.tuning.roundLinkCount); deadline.hasPassed() {
+			break
+		}
+	}
+	return err
 }
 
 // readNextKeys is one step. It reads each key's series from the one that ends last, so it skips most of them.
 func (s *seriesScan) readNextKeys(a *archive) error {
 	runs, _ := a.acquireRuns(0)
 	defer releaseRuns(runs)
-	parts := make([]index.Scanner, 0, len(runs)+1)
-	for _, run := range runs {
-		parts = append(parts, run)
-	}
-	parts = append(parts, &s.recent)
-	listed, last, err := s.listSeries(parts, a.tuning.roundLinkCount)
+	listed, next, err := s.listSeries(append(index.ListScanners(runs), &s.recent), a.tuning.roundLinkCount)
 	if err != nil {
 		return a.reportIndexDamage(err)
 	}
-	deadline := newStepDeadline()
+	deadline, keyStart := newStepDeadline(), 0
+	s.hasAdvanced = false
 	for position := range listed {
 		current := &listed[position]
-		if s.next = current.digest.high; position > 0 && s.next != listed[position-1].digest.high && deadline.hasPassed() {
-			return nil
-		} else if isDone, err := s.readSeries(a, current, deadline); err != nil || !isDone {
+		if term := index.KindSeries | current.digest.high; term != s.next.Term {
+			s.next, keyStart = index.Position{Term: term}, position
+			clear(s.resumeTimes)
+		}
+		isDone, err := s.readSeries(a, current, deadline)
+		if err != nil {
 			return err
+		} else if !isDone {
+			for _, finished := range listed[keyStart:position] {
+				s.resumeTimes[finished.seriesID] = math.MinInt64
+			}
+			return nil
 		}
 	}
-	s.next = last + 1
+	s.next = next
+	clear(s.resumeTimes)
 	return nil
 }
 
-// listSeries returns the selected series of the keys from s.next to last, for which it reads about maxCount entries of each part.
-func (s *seriesScan) listSeries(parts []index.Scanner, maxCount int) (listed []series, last index.Term, err error) {
-	last = s.table.last
-	for partIndex, part := range parts {
-		count := 0
-		err := part.ScanTerms(index.KindSeries|s.next, 0, index.KindSeries|last, func(term index.Term, key, value uint64) bool {
-			found := series{
-				seriesID: seriesID{
-					digest:    keyDigest{high: term & index.MaxSuffix, low: key &^ seriesTopicMask},
-					topicBits: key & seriesTopicMask, part: part,
-				},
-				latest: min(decodeTime(value), s.maxLatest), partIndex: partIndex,
-			}
-			if found.digest.high > last {
-				return false
-			} else if count++; count == maxCount {
-				last = found.digest.high
-			}
-			if end := len(listed) - 1; end >= 0 && listed[end].seriesID == found.seriesID { // Only runs combine their entries.
-				listed[end].latest = max(listed[end].latest, found.latest)
-			} else if s.topicBits == nil || s.topicBits[found.topicBits] {
-				listed = append(listed, found)
-			}
-			return true
-		})
-		if err != nil {
-			return nil, 0, err
+// listSeries returns the selected series from s.next up to next, for which it reads about maxCount entries of each part.
+// One key has a series for each of its topics, so next can be within a key.
+func (s *seriesScan) listSeries(parts []index.Scanner, maxCount int) (listed []series, next index.Position, err error) {
+	selectsAll := s.listing == nil || !s.listing.isComplete()
+	next, err = index.ScanParts(parts, s.next, s.getEnd(), maxCount, func(partIndex int, position index.Position, value uint64) {
+		found := series{
+			seriesID: seriesID{
+				digest:    keyDigest{high: position.Term & index.MaxSuffix, low: position.Key &^ seriesTopicMask},
+				topicBits: position.Key & seriesTopicMask, part: parts[partIndex],
+			},
+			latest: min(decodeTime(value), s.maxLatest), partIndex: partIndex,
 		}
+		if end := len(listed) - 1; end >= 0 && listed[end].seriesID == found.seriesID { // Only runs combine their entries.
+			listed[end].latest = max(listed[end].latest, found.latest)
+		} else if selectsAll || s.topics.containsBits(found.topicBits) {
+			listed = append(listed, found)
+		}
+	})
+	if next.Term > s.next.Term {
+		next.Key = 0 // A key whose series are sorted together needs the fewest reads.
 	}
-	listed = slices.DeleteFunc(listed, func(found series) bool { return found.digest.high > last })
+	listed = slices.DeleteFunc(listed, func(found series) bool {
+		return !index.Position{Term: index.KindSeries | found.digest.high, Key: found.digest.low | found.topicBits}.Precedes(next)
+	})
 	slices.SortFunc(listed, func(first, second series) int {
 		if first.digest.high != second.digest.high {
 			return cmp.Compare(first.digest.high, second.digest.high)
 		}
 		return cmp.Or(cmp.Compare(second.latest, first.latest), cmp.Compare(second.partIndex, first.partIndex))
 	})
-	return listed, last, nil
+	return listed, next, err
 }
 
 // readSeries reads the links of a series, the last in time first, until the table needs no earlier one.
@@ -282,21 +301,23 @@ func (s *seriesScan) readSeries(a *archive, current *series, deadline stepDeadli
 	isNeeded := func(latest evidence.Time) bool {
 		return (s.Filter.Range == nil || latest >= s.Filter.Range.Earliest) && s.table.isNeeded(current.digest, latest)
 	}
-	if !isNeeded(current.latest) {
+	if current.latest == math.MinInt64 || !isNeeded(current.latest) {
 		return true, nil
+	} else if s.hasAdvanced && deadline.hasPassed() {
+		return false, nil
 	}
-	term, entryCount := current.digest.getSeriesTerm(current.topicBits), 0
-	isDone, s.table.searched = true, current.digest
+	term := current.digest.getSeriesTerm(current.topicBits)
+	isDone, s.table.searched, s.hasAdvanced = true, current.digest, true
 	indexError := current.part.ScanTerms(term, ^encodeTime(current.latest), term, func(_ index.Term, key, value uint64) bool {
 		ordinal, sender := value>>seriesSenderBits, int(value&(1<<seriesSenderBits-1))
 		switch latest := decodeTime(^key); {
 		case !isNeeded(latest):
 			return false
-		case entryCount >= a.tuning.roundLinkCount && latest < current.latest && deadline.hasPassed():
+		case latest < current.latest && deadline.hasPassed():
 			s.resumeTimes[current.seriesID], isDone = latest, false
 			return false
 		}
-		if entryCount++; ordinal >= s.end.linkCount || s.isRead[ordinal] || s.Filter.Sender != nil && *s.Filter.Sender != sender {
+		if ordinal >= s.end.linkCount || s.isRead[ordinal] || s.Filter.Sender != nil && *s.Filter.Sender != sender {
 			return true
 		}
 		var found *row

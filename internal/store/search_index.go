@@ -6,7 +6,6 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"math"
 	"strconv"
 
 	"github.com/hillcrest-clearing/quorate/evidence"
@@ -92,41 +91,6 @@ func (a *archive) listAppended(memtables []*index.Memtable, kind index.Term) (li
 		lists = append(lists, table.GetAppended(kind))
 	}
 	return lists
-}
-
-// visitTopicHashes visits the hash of each topic that f may select from firstOrdinal on, in links that are not outdated.
-// It can repeat a hash. Once visit returns false, it skips some.
-func (f *Filter) visitTopicHashes(a *archive, firstOrdinal uint64, visit func(hash index.Term) bool) error {
-	for _, topic := range f.Topics {
-		visit(a.hashLabel(topic))
-	}
-	for _, prefix := range f.listTopicPrefixes() {
-		if err := a.visitPrefixHashes(prefix, firstOrdinal, visit); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-// visitPrefixHashes is visitTopicHashes for the topics that start with prefix.
-func (a *archive) visitPrefixHashes(prefix string, firstOrdinal uint64, visit func(hash index.Term) bool) error {
-	const hashMask = 1<<index.LabelHashBits - 1
-	firstTerm, firstKey := encodeTopicName(prefix, 0)
-	lastTerm, lastKey := encodeTopicName(prefix, math.MaxUint8)
-	visitName := func(term index.Term, key, _ uint64) bool {
-		return term < firstTerm || term > lastTerm || key < firstKey || key > lastKey|hashMask || visit(index.Term(key&hashMask))
-	}
-	runs, memtables := a.acquireRuns(firstOrdinal)
-	defer releaseRuns(runs)
-	for _, run := range runs {
-		if err := run.ScanTerms(firstTerm, firstKey, lastTerm, visitName); err != nil {
-			return a.reportIndexDamage(err)
-		}
-	}
-	for _, names := range a.listAppended(memtables, index.KindTopicName) {
-		names.VisitUnsorted(visitName)
-	}
-	return nil
 }
 
 func (a *archive) getOutdated() periodfile.Span {

@@ -52,3 +52,44 @@ func (e Entries) VisitUnsorted(visit func(term Term, key, value uint64) bool) {
 		}
 	}
 }
+
+// Position orders the entries of all parts.
+type Position struct {
+	Term Term
+	Key  uint64
+}
+
+// Precedes reports whether p is below other.
+func (p Position) Precedes(other Position) bool {
+	return p.Term < other.Term || p.Term == other.Term && p.Key < other.Key
+}
+
+// ScanParts visits every entry of parts from first up to next, where first < next <= end, and some entries beyond next.
+// It reads about maxCount entries of each part. first must precede end. An error means that a run is damaged.
+func ScanParts(
+	parts []Scanner, first, end Position, maxCount int, visit func(partIndex int, position Position, value uint64),
+) (next Position, err error) {
+	for partIndex := 0; partIndex < len(parts) && err == nil; partIndex++ {
+		count := 0
+		err = parts[partIndex].ScanTerms(first.Term, first.Key, end.Term, func(term Term, key, value uint64) bool {
+			position := Position{term, key}
+			if count++; count > maxCount && first.Precedes(position) && position.Precedes(end) {
+				end = position
+			}
+			if position.Precedes(end) {
+				visit(partIndex, position, value)
+			}
+			return position.Precedes(end)
+		})
+	}
+	return end, err
+}
+
+// ListScanners returns runs as Scanners.
+func ListScanners(runs []*Run) []Scanner {
+	parts := make([]Scanner, 0, len(runs)+1)
+	for _, run := range runs {
+		parts = append(parts, run)
+	}
+	return parts
+}
