@@ -82,6 +82,7 @@ func (zeroSigner) Sign([]byte) Signature { return Signature{} }
 // WriteExport writes an export with one of manifests for each epoch of f, which the group has adopted. writeDeliveries passes
 // the deliveries of the epoch at index to write, as ExportWriter.Write requires.
 // signer has the last exporter's node key, or is nil for NoExporter.
+// If output has a method IsFlushDue() bool, a segment ends early while that returns true.
 func (f *RosterFile) WriteExport(
 	output io.Writer, manifests []ExportManifest, signer Signer, writeDeliveries func(index int, write func(Delivery) error) error,
 ) error {
@@ -89,13 +90,19 @@ func (f *RosterFile) WriteExport(
 		signer = zeroSigner{}
 	}
 	gaps := f.ListGaps()
+	timed, isTimed := output.(interface{ IsFlushDue() bool })
 	writePart := func(output io.Writer, index int, roster *Roster, signer Signer) error {
 		writer, err := roster.NewExportWriter(output, manifests[index], signer)
 		if err != nil {
 			return err
 		}
 		writer.coverage.gaps, writer.coverage.losses = gaps, f.ListLosses(roster.Epoch)
-		if err := writeDeliveries(index, writer.Write); err != nil {
+		if err := writeDeliveries(index, func(delivery Delivery) error {
+			if err := writer.Write(delivery); err != nil || !isTimed || !timed.IsFlushDue() {
+				return err
+			}
+			return writer.flushSegment(writer.boundary)
+		}); err != nil {
 			return err
 		}
 		return writer.Close()

@@ -64,7 +64,7 @@ func (s *Server) checkConfirmedConflicts(filter string) error {
 	return nil
 }
 
-// waitForComparison delays a read while node.Health.IsComparing.
+// waitForComparison delays a read while node.Health.IsComparing. It counts polls, so a pause of the process does not end the wait.
 func (s *Server) waitForComparison(ctx context.Context) error {
 	const pollInterval = 10 * time.Millisecond
 	hasCompared := func() bool { return !s.getSource().GetHealth().IsComparing }
@@ -72,12 +72,14 @@ func (s *Server) waitForComparison(ctx context.Context) error {
 		return nil
 	}
 	timeslice.GetTask(ctx).ReleaseSlice()
-	ctx, cancel := context.WithTimeout(ctx, defaultWaitTimeout)
-	defer cancel()
-	if !wait.ForCondition(ctx, pollInterval, hasCompared) {
-		return newProblem(client.CodeCatchingUp, "the node is still comparing its bulletins with its peers': retry later")
+	for range defaultWaitTimeout / pollInterval {
+		if !wait.ForDuration(ctx, pollInterval) {
+			break
+		} else if hasCompared() {
+			return nil
+		}
 	}
-	return nil
+	return newProblem(client.CodeCatchingUp, "the node is still comparing its bulletins with its peers': retry later")
 }
 
 // refuseConflicts returns a handler that calls checkConflicts before handle.

@@ -32,6 +32,9 @@ type connection struct {
 	// anonymousSlot is held until the first valid token, and slot until Close.
 	slot, anonymousSlot *lease
 	isAuthenticated     bool
+	// tlsBufferBytes is nil without TLS. It covers maxReadSize, which is about the size of the buffer that crypto/tls never frees.
+	tlsBufferBytes *lease
+	maxReadSize    atomic.Int64
 	// hasReadBody is true once the handler of the current request has read its body to the end.
 	hasReadBody bool
 	header      headerLimiter
@@ -57,7 +60,9 @@ func (s *Server) recordConnectionState(accepted net.Conn, state http.ConnState) 
 		c.endWait()
 		c.header, c.hasReadBody = headerLimiter{}, false
 	case http.StateNew, http.StateIdle:
-		c.beginWait()
+		if c.beginWait(); !c.coverTLSBuffer() && !c.hasReadBody { // readBody has decided for the others, and told the client.
+			accepted.Close()
+		}
 		c.header = headerLimiter{stream: accepted, computeLimit: s.computeHeaderLimit, limit: baseHeaderSize}
 	default:
 	}
@@ -75,7 +80,26 @@ func (c *connection) markAuthenticated() {
 	}
 }
 
-func (c *connection) Read(buffer []byte) (int, error) { return c.header.readSocket(c.raw, buffer) }
+// findSilenceStart returns the readUptime since which the client's host has acknowledged none of the bytes in flight, or 0.
+func (c *connection) findSilenceStart(now time.Duration) time.Duration {
+	if silence := rawio.MeasureSilence(c.TCPConn); silence > 0 {
+		return max(now-silence, 1)
+	}
+	return 0
+}
+
+// coverTLSBuffer reports whether c may stay open after its request.
+func (c *connection) coverTLSBuffer() bool {
+	size := c.maxReadSize.Load()
+	return c.tlsBufferBytes == nil || size <= smallTLSBufferSize || c.tlsBufferBytes.tryToCover(size)
+}
+
+func (c *connection) Read(buffer []byte) (int, error) {
+	if size := int64(len(buffer)); size > c.maxReadSize.Load() {
+		c.maxReadSize.Store(size)
+	}
+	return c.header.readSocket(c.raw, buffer)
+}
 
 func (c *connection) Write(data []byte) (writtenSize int, err error) {
 	defer c.waitingSince.Store(c.waitingSince.Load()) // "100 Continue" is written during the wait for a body.
@@ -93,13 +117,16 @@ func (c *connection) Write(data []byte) (writtenSize int, err error) {
 func (c *connection) Close() error {
 	c.anonymousSlot.releaseUnits()
 	c.slot.releaseUnits()
+	if c.tlsBufferBytes != nil {
+		c.tlsBufferBytes.releaseUnits()
+	}
 	return c.TCPConn.Close()
 }
 
 // limitedListener bounds the connections, which leaves file descriptors and memory to the store and the peers.
 type limitedListener struct {
 	*net.TCPListener
-	connections, anonymousConnections *pool
+	connections, anonymousConnections, tlsBuffers *pool
 	// tlsConfig is nil without TLS.
 	tlsConfig *tls.Config
 	logger    *slog.Logger
@@ -114,6 +141,7 @@ func openListener(address string, certificate *certificateLoader, logger *slog.L
 	limited := &limitedListener{
 		TCPListener: listener.(*net.TCPListener), logger: logger,
 		connections: newPool(connectionLimits), anonymousConnections: newPool(anonymousConnectionLimits),
+		tlsBuffers: newPool(tlsBufferLimits),
 	}
 	if certificate != nil {
 		limited.tlsConfig = newTLSConfig(certificate)
@@ -130,6 +158,9 @@ func (l *limitedListener) Accept() (net.Conn, error) {
 		}
 		accepted := &connection{TCPConn: socket, raw: rawio.WrapConnection(socket), acceptedAt: readUptime()}
 		accepted.slot, accepted.anonymousSlot = l.connections.newLease(accepted), l.anonymousConnections.newLease(accepted)
+		if l.tlsConfig != nil {
+			accepted.tlsBufferBytes = l.tlsBuffers.newLease(accepted)
+		}
 		if ctx := context.Background(); accepted.anonymousSlot.acquireUnits(ctx, 1) == nil && accepted.slot.acquireUnits(ctx, 1) == nil {
 			rawio.LimitUnsentBytes(socket, progressSize)
 			return newStream(accepted, l.tlsConfig, l.logger), nil

@@ -8,8 +8,6 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
-
-	"github.com/hillcrest-clearing/quorate/internal/testkit/knownbug"
 )
 
 // dropIncomingPackets makes socket acknowledge nothing, like a host without power.
@@ -41,5 +39,5 @@ func TestStreamsOfADeadHostYieldTheirSlots(t *testing.T) {
 			expectEqual(t, "status at the limit", status, http.StatusTooManyRequests)
 		}
 	}
-	knownbug.ExpectFailure(t, "F514", violation)
+	requireNoError(t, violation)
 }

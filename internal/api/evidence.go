@@ -2,7 +2,6 @@ package api
 
 import (
 	"context"
-	"encoding/binary"
 	"errors"
 	"net/http"
 	"strconv"
@@ -119,18 +118,18 @@ func (s *Server) handleGetLinks(response http.ResponseWriter, request *http.Requ
 	if !isStream {
 		task.SetBacklog(1) // A catch-up waits for the live streams.
 	}
-	for hasBegun := false; task.AcquireSlice(ctx) == nil; hasBegun = true {
+	writer := frameWriter{response: response, store: part.Store, heights: heights, frameBytes: s.frames.newLease(getConnection(request))}
+	defer writer.frameBytes.releaseUnits()
+	for hasBegun := false; ; hasBegun = true {
 		changed := part.Store.GetChangeSignal()
-		links, err := part.Store.ReadDeliveries(heights, wire.MaxSupplyBytes)
+		links, err := writer.readLinks(ctx)
+		isEmpty := len(links) == 0
 		if err != nil && !hasBegun {
-			return toStorageProblem(err)
-		} else if err != nil || writeLinkFrame(response, links) != nil || !isStream {
-			return nil //nolint:nilerr // The follower gets the error when it asks again.
+			return err
+		} else if err != nil && toProblem(err, "").Code != client.CodeOverloaded || writer.writeFrame(links) != nil || !isStream {
+			return nil // The follower gets the error when it asks again.
 		}
-		for _, link := range links {
-			heights[link.Ready.Sender] = link.Ready.Height
-		}
-		if len(links) == 0 || !hasLinksAbove(part, heights) {
+		if err == nil && (isEmpty || !hasLinksAbove(part, heights)) {
 			task.MarkLive()
 			if !part.IsClosed() {
 				interval, cancel := context.WithTimeout(ctx, progressInterval)
@@ -139,10 +138,9 @@ func (s *Server) handleGetLinks(response http.ResponseWriter, request *http.Requ
 			}
 		}
 		if part.IsClosed() {
-			break
+			return nil
 		}
 	}
-	return nil
 }
 
 func hasLinksAbove(part *history.Part, heights []uint64) bool {
@@ -152,17 +150,6 @@ func hasLinksAbove(part *history.Part, heights []uint64) bool {
 		}
 	}
 	return false
-}
-
-// writeLinkFrame writes: size u32 | a wire.Supply.
-func writeLinkFrame(response http.ResponseWriter, links []evidence.Delivery) error {
-	const sizeLength = 4
-	frame := wire.Append(make([]byte, sizeLength), &wire.Supply{Purpose: wire.PurposeCatchUp, Deliveries: links})
-	binary.BigEndian.PutUint32(frame, uint32(len(frame)-sizeLength))
-	response.Header()["Content-Type"] = binaryContentType
-	deadlineError := extendWriteDeadline(response, 0)
-	_, err := response.Write(frame)
-	return errors.Join(deadlineError, err, http.NewResponseController(response).Flush())
 }
 
 func (s *Server) handleGetAttestation(response http.ResponseWriter, request *http.Request, query *parameters) error {

@@ -138,10 +138,10 @@ func (p *parameters) readSenderSet() []bool {
 // aborts the connection, so that the client cannot take the part for the whole.
 func (s *Server) serveDownload(response http.ResponseWriter, request *http.Request, writeFile func(io.Writer) error) error {
 	response.Header()["Content-Type"] = binaryContentType
-	output := &downloadWriter{response: response}
+	output := &downloadWriter{response: response, flushedAt: time.Now()}
 	err := writeFile(output)
 	if err == nil {
-		err = output.flushBuffer()
+		err = output.flushBuffer(nil)
 	}
 	if err == nil {
 		return nil
@@ -153,26 +153,42 @@ func (s *Server) serveDownload(response http.ResponseWriter, request *http.Reque
 	panic(http.ErrAbortHandler)
 }
 
-// downloadWriter holds back the first writeThreshold bytes, so that an early failure can
+// downloadFlushInterval is far below the 30 s for which a client waits for more of a file.
+const downloadFlushInterval = 5 * time.Second
+
+// downloadWriter holds back less than writeThreshold bytes until a flush is due, so that an early failure can
 // still be an error response, and renews the write deadline for as long as the client reads.
 type downloadWriter struct {
-	response http.ResponseWriter
-	buffer   []byte
-	hasBegun bool
+	response  http.ResponseWriter
+	buffer    []byte
+	flushedAt time.Time
+	hasBegun  bool
 }
+
+// IsFlushDue serves evidence.RosterFile.WriteExport.
+func (w *downloadWriter) IsFlushDue() bool { return time.Since(w.flushedAt) >= downloadFlushInterval }
 
 func (w *downloadWriter) Write(data []byte) (int, error) {
-	if w.buffer = append(w.buffer, data...); len(w.buffer) < writeThreshold {
+	if len(w.buffer)+len(data) < writeThreshold && !w.IsFlushDue() {
+		w.buffer = append(w.buffer, data...)
 		return len(data), nil
 	}
-	return len(data), w.flushBuffer()
+	if err := w.flushBuffer(data); err != nil {
+		return 0, err
+	}
+	return len(data), http.NewResponseController(w.response).Flush()
 }
 
-func (w *downloadWriter) flushBuffer() error {
-	if err := http.NewResponseController(w.response).SetWriteDeadline(time.Now().Add(transferTimeout)); err != nil {
-		return err
+// flushBuffer sends the buffer and then data.
+func (w *downloadWriter) flushBuffer(data []byte) (err error) {
+	for _, part := range [...][]byte{w.buffer, data} {
+		if err == nil && len(part) > 0 {
+			if err = extendWriteDeadline(w.response, 0); err == nil {
+				w.hasBegun = true
+				_, err = w.response.Write(part)
+			}
+		}
 	}
-	_, err := w.response.Write(w.buffer)
-	w.buffer, w.hasBegun = w.buffer[:0], true
+	w.buffer, w.flushedAt = w.buffer[:0], time.Now()
 	return err
 }

@@ -34,6 +34,8 @@ const (
 	// net/http takes about 100 bytes for a header field, however short it is. The request line and an empty one enclose the fields.
 	maxHeaderFieldCount = 100
 	maxHeaderLineCount  = maxHeaderFieldCount + 2
+	// smallTLSBufferSize holds a handshake, or a request with a short bulletin.
+	smallTLSBufferSize = 6 << 10
 
 	// maxPublishSize admits the largest content with every byte escaped as \u00XX.
 	maxPublishSize = 8 * evidence.MaxBodySize
@@ -61,12 +63,16 @@ var (
 	}
 	// responseLimits has no waitTimeout, since a request holds its time slice when it learns the size.
 	responseLimits = poolLimits{unit: "bytes of large responses in progress", capacity: 32 << 20, stallTimeout: readStallTimeout}
+	// frameLimits is separate from responseLimits, so that followers that catch up cause no refusal of a record.
+	frameLimits = newSlotLimits("bytes of large frames of links", 16<<20, readStallTimeout)
+	// A connection keeps the buffer of its largest TLS record. One that finds no capacity is closed after its response.
+	tlsBufferLimits = poolLimits{unit: "bytes of large TLS buffers", capacity: 24 << 20}
 
-	streamLimits = newSlotLimits("streams", 512, readStallTimeout)
+	streamLimits = newStreamLimits("streams", 512)
 	// A follower has no votes that its subscribers could delay.
-	followerStreamLimits = newSlotLimits("streams", 2048, readStallTimeout)
+	followerStreamLimits = newStreamLimits("streams", 2048)
 	// A follower holds one stream of links and one attestation request, and fetches beside them.
-	evidenceLimits = newSlotLimits("concurrent requests of followers", 192, readStallTimeout)
+	evidenceLimits = newStreamLimits("concurrent requests of followers", 192)
 	lookupLimits   = newSlotLimits("concurrent lookups", 128, readStallTimeout)
 	// statusLimits is separate from lookupLimits, so that readers cannot hide the node's state from its operator.
 	statusLimits = newSlotLimits("concurrent status and round requests", 32, readStallTimeout)
@@ -78,6 +84,12 @@ var (
 
 func newSlotLimits(unit string, capacity int, stallTimeout time.Duration) poolLimits {
 	return poolLimits{unit: unit, capacity: int64(capacity), waitTimeout: slotTimeout, stallTimeout: stallTimeout}
+}
+
+func newStreamLimits(unit string, capacity int) poolLimits {
+	limits := newSlotLimits(unit, capacity, readStallTimeout)
+	limits.detectsDeadHosts = true
+	return limits
 }
 
 func computeDecoderLimits() poolLimits {

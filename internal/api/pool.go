@@ -21,6 +21,8 @@ type poolLimits struct {
 	stallTimeout time.Duration
 	// isAgeLimited makes stallTimeout count from the start of the connection, whatever its client does.
 	isAgeLimited bool
+	// detectsDeadHosts counts unacknowledged bytes as a stall too, for responses whose writes may never fill the socket.
+	detectsDeadHosts bool
 }
 
 // pool is a bounded resource that connections hold. If it is exhausted, it closes those of stalled clients.
@@ -66,6 +68,17 @@ func (l *lease) acquireUnits(ctx context.Context, size int64) error {
 	l.size += size
 	p.leases[l] = struct{}{}
 	return nil
+}
+
+// tryToCover raises the lease to at least size, if that needs no wait and no eviction.
+func (l *lease) tryToCover(size int64) (isCovered bool) {
+	p := l.pool
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if size > l.size && p.semaphore.TryAcquire(size-l.size) {
+		l.size, p.leases[l] = size, struct{}{}
+	}
+	return size <= l.size
 }
 
 // releaseUnits sets the size of the lease to 0.
@@ -126,6 +139,8 @@ func (p *pool) releaseStalled() (holder *connection, freedSize int64, delay time
 		since := time.Duration(candidate.holder.waitingSince.Load())
 		if p.isAgeLimited {
 			since = candidate.holder.acceptedAt
+		} else if since == 0 && p.detectsDeadHosts {
+			since = candidate.holder.findSilenceStart(now)
 		}
 		if since != 0 && since < stalledAt {
 			stalled, stalledAt = candidate, since

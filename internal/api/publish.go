@@ -172,7 +172,11 @@ func (s *Server) readContents(
 			return publishRequest{}, toProblem(nodeerror.ErrOverloaded, client.CodeOverloaded)
 		}
 	}
-	return decode(data)
+	decoded, err := decode(data)
+	if err == nil {
+		err = body.reserveResponse(decoded.contents)
+	}
+	return decoded, err
 }
 
 // checkItem returns a valid item with packed headers, or a problem whose detail starts with the field's name.

@@ -1,8 +1,12 @@
 package api
 
 import (
+	"bytes"
 	"context"
 	"net/http"
+	"runtime"
+	"sync"
+	"weak"
 
 	"github.com/hillcrest-clearing/quorate/client"
 	"github.com/hillcrest-clearing/quorate/evidence"
@@ -12,10 +16,29 @@ import (
 // maxRosterSize leaves room for a closing within the size of a file that a node reads.
 const maxRosterSize = textfile.MaxSize - 1<<20
 
+// sharedText lets all responses in progress share one copy of a large body that rarely changes.
+type sharedText struct {
+	mutex sync.Mutex
+	last  weak.Pointer[[]byte]
+}
+
+// encodeText returns the result of encode, or an equal one that another caller keeps alive. It runs one encode at a time.
+func (t *sharedText) encodeText(encode func() ([]byte, error)) (*[]byte, error) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	text, err := encode()
+	if last := t.last.Value(); last != nil && bytes.Equal(*last, text) {
+		return last, err
+	}
+	t.last = weak.Make(&text)
+	return &text, err
+}
+
 func (s *Server) handleGetRoster(response http.ResponseWriter, _ *http.Request, _ *parameters) error {
-	text, err := s.getSource().GetRosterFile().Encode()
+	text, err := s.rosterText.encodeText(s.getSource().GetRosterFile().Encode)
 	if err == nil {
-		writeBody(response, http.StatusOK, jsonContentType, text)
+		writeBody(response, http.StatusOK, jsonContentType, *text)
+		runtime.KeepAlive(text)
 	}
 	return err
 }

@@ -98,11 +98,22 @@ func (r *scheduledResponse) Write(data []byte) (int, error) {
 	r.task.AddCost(writeCost)
 	r.task.ReleaseSlice()
 	size, err := r.ResponseWriter.Write(data)
-	if err == nil && r.isResumed {
-		err = r.task.AcquireSlice(r.ctx)
-		r.interruption = err
+	return size, r.resumeTask(err)
+}
+
+// FlushError serves http.ResponseController.
+func (r *scheduledResponse) FlushError() error {
+	r.task.ReleaseSlice()
+	return r.resumeTask(http.NewResponseController(r.ResponseWriter).Flush())
+}
+
+// resumeTask follows a write that has returned writeError.
+func (r *scheduledResponse) resumeTask(writeError error) error {
+	if writeError != nil || !r.isResumed {
+		return writeError
 	}
-	return size, err
+	r.interruption = r.task.AcquireSlice(r.ctx)
+	return r.interruption
 }
 
 // Unwrap serves http.ResponseController.

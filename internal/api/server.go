@@ -106,9 +106,12 @@ type Server struct {
 	decoders *pool
 	// responses bounds the memory of the large records and proofs that wait for their clients.
 	responses *pool
-	lines     lineCache
-	ends      endCache
-	checksums checksumCache
+	// frames does the same for frames of links.
+	frames     *pool
+	rosterText sharedText
+	lines      lineCache
+	ends       endCache
+	checksums  checksumCache
 }
 
 // NewServer reads the token and TLS files, and listens. Call Run to serve.
@@ -118,7 +121,7 @@ func NewServer(config Config) (*Server, error) {
 		logger: cmp.Or(config.Logger, slog.New(slog.DiscardHandler)),
 		audit:  audit.NewLog(config.AuditDirectory), rates: publishRates{startTime: time.Now(), buckets: map[string]ratelimit.Bucket{}},
 		uploads: newPool(uploadLimits), largeUploads: newPool(largeUploadLimits),
-		decoders: newPool(computeDecoderLimits()), responses: newPool(responseLimits),
+		decoders: newPool(computeDecoderLimits()), responses: newPool(responseLimits), frames: newPool(frameLimits),
 	}
 	s.history, s.clusterID = s.getSource().GetHistory(), s.getSource().GetRoster().ClusterID
 	var err error

@@ -18,7 +18,6 @@ import (
 	"github.com/hillcrest-clearing/quorate/internal/history"
 	"github.com/hillcrest-clearing/quorate/internal/node"
 	"github.com/hillcrest-clearing/quorate/internal/store"
-	"github.com/hillcrest-clearing/quorate/internal/testkit/knownbug"
 )
 
 // observedResponse calls beforeWrite with the size of each write, which blocks for as long as that call.
@@ -72,7 +71,7 @@ func TestExportOfAQuietSenderFromASlowArchiveDoesNotStall(t *testing.T) {
 			writtenAt, timeout = time.Now(), 30*time.Second
 		})
 		expectEqual(t, "status", status, http.StatusOK)
-		knownbug.ExpectFailure(t, "F472", violation)
+		requireNoError(t, violation)
 	})
 }
 
@@ -101,7 +100,7 @@ func TestFramesOfStalledFollowersFitTheLimitForLargeResponses(t *testing.T) {
 		}
 		close(resumed)
 		followers.Wait()
-		knownbug.ExpectFailure(t, "F482", violation)
+		requireNoError(t, violation)
 	})
 }
 
@@ -134,6 +133,6 @@ func TestReadOutlastsAPauseDuringTheFirstComparison(t *testing.T) {
 			violation = fmt.Errorf("the read of a stored record has status %d, expected 200", status)
 		}
 		expectEqual(t, "status of the next read", sendRequest(line, func(int) {}), http.StatusOK)
-		knownbug.ExpectFailure(t, "K325", violation)
+		requireNoError(t, violation)
 	})
 }

@@ -6,9 +6,11 @@ import (
 	"errors"
 	"io"
 	"net/http"
+	"unicode/utf8"
 
 	"github.com/hillcrest-clearing/quorate/client"
 	"github.com/hillcrest-clearing/quorate/evidence"
+	"github.com/hillcrest-clearing/quorate/internal/jsonline"
 )
 
 // upload reads the body of a publish request, and holds leases that cover it until the response is written.
@@ -49,6 +51,21 @@ func (u *upload) reserveItems(data []byte) error {
 	return u.all.acquireUnits(u.ctx, itemOverhead*int64(min(bytes.Count(data, []byte("{")), client.MaxBatchCount)))
 }
 
+// reserveResponse extends the leases by the escapes in the response, which can be 4.5 times as large as a request with body_base64.
+// No refusal is possible once contents are published.
+func (u *upload) reserveResponse(contents []evidence.Content) error {
+	size := 0
+	for index := range contents {
+		if body := contents[index].Body; utf8.Valid(body) {
+			size += jsonline.ComputeMaxEscapeSize(body)
+		}
+	}
+	if size <= requestOverhead/8 {
+		return nil
+	}
+	return u.all.acquireUnits(u.ctx, int64(min(size, writeThreshold+maxPublishSize))) // writeRecordList holds at most that.
+}
+
 // Read extends the leases as a body without Content-Length arrives.
 func (u *upload) Read(buffer []byte) (int, error) {
 	size, err := u.body.Read(buffer)
@@ -71,7 +88,11 @@ func (u *upload) releaseBytes() {
 
 // readBody reads at most maxSize bytes of request.
 func (u *upload) readBody(response http.ResponseWriter, request *http.Request, maxSize int64) ([]byte, error) {
-	defer u.connection.endWait()
+	defer func() {
+		if u.connection.endWait(); !u.connection.coverTLSBuffer() {
+			response.Header().Set("Connection", "close")
+		}
+	}()
 	var err error
 	if expectedSize := max(request.ContentLength, 0); expectedSize > maxSize {
 		err = &http.MaxBytesError{}

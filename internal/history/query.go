@@ -3,6 +3,7 @@ package history
 import (
 	"context"
 	"slices"
+	"time"
 
 	"github.com/hillcrest-clearing/quorate/evidence"
 	"github.com/hillcrest-clearing/quorate/internal/store"
@@ -106,9 +107,10 @@ func (h *History) Query(ctx context.Context, query store.Query) (page store.Page
 	if err != nil {
 		return store.Page{}, err
 	}
-	bodyBytes, tokenAfterPage := 0, ""
+	bodyBytes, tokenAfterPage, startedAt := 0, "", time.Now()
 	for _, part := range parts[min(start.index, len(parts)):] {
 		isFinished, isFull := part.Store.IsFinished(), len(page.Records) == query.Limit || bodyBytes >= maxBodyBytes
+		isFull = isFull || len(page.Records) > 0 && time.Since(startedAt) >= store.MaxPageDuration
 		partQuery := store.Query{Filter: part.convertFilter(query.Filter), Limit: query.Limit - len(page.Records), PageToken: start.text}
 		if start.text = ""; isFull {
 			partQuery.Limit = 1

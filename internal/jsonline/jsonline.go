@@ -22,6 +22,28 @@ func needsEscape(character rune) bool {
 	return character >= 0x7f && unicode.In(character, unicode.Cc, unicode.Zl, unicode.Zp, unicode.Bidi_Control)
 }
 
+// escapeSizes has, for each byte, the most that the escape of a character that starts with it adds.
+var escapeSizes = func() (sizes [256]uint8) {
+	for control := range ' ' {
+		sizes[control] = 5
+	}
+	for _, short := range []byte("\"\\\b\f\n\r\t") {
+		sizes[short] = 1
+	}
+	for _, leading := range leadingBytes {
+		sizes[leading] = 5
+	}
+	return sizes
+}()
+
+// ComputeMaxEscapeSize bounds the number of bytes that escapes add to text, which is valid UTF-8, in a JSON string.
+func ComputeMaxEscapeSize(text []byte) (size int) {
+	for _, value := range text {
+		size += int(escapeSizes[value])
+	}
+	return size
+}
+
 // Marshal returns the deterministic encoding of value, with a newline.
 func Marshal(value any, options ...json.Options) ([]byte, error) {
 	line, err := json.Marshal(value, append(options, json.Deterministic(true))...)

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"time"
 
 	"github.com/hillcrest-clearing/quorate/evidence"
 	"github.com/hillcrest-clearing/quorate/internal/timeslice"
@@ -11,6 +12,10 @@ import (
 
 // maxPageSize bounds the payload bytes that one page retains, apart from its last batch.
 const maxPageSize = 4 << 20
+
+// MaxPageDuration ends a page that has a record, far below the 2 minutes for which a client waits.
+// Each record can cost a read of a bucket.
+const MaxPageDuration = 20 * time.Second
 
 // Query asks for one page of records in this node's delivery order.
 type Query struct {
@@ -22,7 +27,7 @@ type Query struct {
 }
 
 // Page is the result of a Query. It has fewer than Limit records only if it is
-// the last page or its records are large.
+// the last page, or its records are large or slow to find.
 type Page struct {
 	Records []StoredRecord
 	// NextPageToken is empty on the last page.
@@ -114,9 +119,12 @@ func (s *Store) collectRecords(ctx context.Context, filter Filter, cursorText st
 	if err == nil {
 		scan.shortenCursors(s)
 	}
-	for isAtEnd := false; err == nil && !isAtEnd && !list.isFull(); {
+	for isAtEnd, startedAt := false, time.Now(); err == nil && !isAtEnd && !list.isFull(); {
 		if err = acquireSlice(ctx); err == nil {
 			isAtEnd, err = scan.readStoreRound(s, list)
+		}
+		if !isAtEnd && list.count > 0 && time.Since(startedAt) >= MaxPageDuration {
+			list.maxCount = list.count
 		}
 	}
 	return list.records, err

@@ -57,8 +57,8 @@ func (l *topicListing) isComplete() bool { return len(l.remaining) == 0 }
 func (l *topicListing) visitNextTopics(a *archive, maxCount int) (err error) {
 	runs, _ := a.acquireRuns(l.firstOrdinal)
 	defer releaseRuns(runs)
-	names := &l.remaining[0]
-	names.first, err = index.ScanParts(index.ListScanners(runs), names.first, names.end, maxCount, func(_ int, at index.Position, _ uint64) {
+	names, parts := &l.remaining[0], index.ListScanners(runs)
+	names.first, err = index.ScanParts(parts, names.first, names.end, maxCount, func(_ int, at index.Position, _ uint64) {
 		l.visit(index.Term(at.Key & labelHashMask))
 	})
 	if err != nil {

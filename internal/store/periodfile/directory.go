@@ -161,18 +161,27 @@ func compareFiles(first, second File) int {
 // FindFile returns the file that has ordinal, or the gap around it within its group.
 func (d *Directory) FindFile(ordinal uint64) (File, error) {
 	files, err := d.listFiles(ordinal)
+	file := d.selectFile(files, ordinal)
+	if file.Name != "" {
+		return file, nil
+	}
+	return file, err
+}
+
+// selectFile is FindFile for the result of listFiles.
+func (d *Directory) selectFile(files []File, ordinal uint64) File {
 	gap := File{Span: Span{First: ordinal - ordinal%d.groupSize, End: d.ComputeGroupEnd(ordinal)}}
 	for _, file := range files {
 		switch {
 		case file.Contains(ordinal):
-			return file, nil
+			return file
 		case file.End <= ordinal:
 			gap.First = max(gap.First, file.End)
 		default:
 			gap.End = min(gap.End, file.First)
 		}
 	}
-	return gap, err
+	return gap
 }
 
 // FindMissing returns the first ordinal of span, which lies in one group, that no file has, or else span.End.

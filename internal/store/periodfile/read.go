@@ -20,6 +20,8 @@ type Segment struct {
 	Span
 	File       File
 	deliveries []evidence.Delivery
+	// index is that of File if no other file overlaps it, and else nil.
+	index *evidence.ArchiveIndex
 }
 
 // GetDelivery returns the link at ordinal, which s contains.
@@ -33,11 +35,20 @@ func (d *Directory) ReadSegment(ordinal uint64, checkLink func(evidence.Delivery
 	}
 	d.replaceMutex.RLock()
 	defer d.replaceMutex.RUnlock()
-	files, failure := d.FindCandidates(ordinal)
+	// The listing and the index of a bucket cost a request each. After a failure both are read again.
+	if known := d.findCachedFile(ordinal); known != nil {
+		segment, err := d.loadIndexedSegment(known.File, known.index, ordinal)
+		if err == nil && checkLink(segment.GetDelivery(ordinal)) == nil {
+			d.cacheSegment(segment)
+			return segment, nil
+		}
+	}
+	listed, failure := d.listFiles(ordinal)
+	files := slices.DeleteFunc(slices.Clone(listed), func(file File) bool { return !file.Contains(ordinal) })
 	if failure != nil {
 		return nil, failure
-	} else if files[0].Name == "" {
-		return nil, d.explainGap(files[0], ordinal)
+	} else if len(files) == 0 {
+		return nil, d.explainGap(d.selectFile(listed, ordinal), ordinal)
 	}
 	for index := 0; index < len(files); index++ {
 		file := files[index]
@@ -47,6 +58,9 @@ func (d *Directory) ReadSegment(ordinal uint64, checkLink func(evidence.Delivery
 		segment, err := d.loadSegment(file, ordinal)
 		if err == nil {
 			if err = checkLink(segment.GetDelivery(ordinal)); err == nil {
+				if slices.ContainsFunc(listed, func(other File) bool { return other != file && other.OverlapsSpan(file.Span) }) {
+					segment.index = nil
+				}
 				d.cacheSegment(segment)
 				return segment, nil
 			}
@@ -101,14 +115,19 @@ func (d *Directory) loadSegment(file File, ordinal uint64) (*Segment, error) {
 	if err != nil {
 		return nil, err
 	}
+	return d.loadIndexedSegment(file, index, ordinal)
+}
+
+func (d *Directory) loadIndexedSegment(file File, index *evidence.ArchiveIndex, ordinal uint64) (*Segment, error) {
 	var deliveries []evidence.Delivery
 	var firstIndex int
-	err = parseFile(context.Background(), d.fs, d.getFilePath(file), func(input *fileInput) (err error) {
+	err := parseFile(context.Background(), d.fs, d.getFilePath(file), func(input *fileInput) (err error) {
 		deliveries, firstIndex, err = index.ReadSegment(input, int(ordinal-file.First))
 		return err
 	})
 	first := file.First + uint64(firstIndex)
-	return &Segment{Span: Span{First: first, End: min(file.End, first+uint64(len(deliveries)))}, File: file, deliveries: deliveries}, err
+	span := Span{First: first, End: min(file.End, first+uint64(len(deliveries)))}
+	return &Segment{Span: span, File: file, deliveries: deliveries, index: index}, err
 }
 
 func (d *Directory) readIndex(file File) (*evidence.ArchiveIndex, error) {

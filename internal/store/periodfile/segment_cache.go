@@ -41,6 +41,18 @@ func (d *Directory) findCachedSegment(ordinal uint64) *Segment {
 	return found.Segment
 }
 
+// findCachedFile returns a segment with the index of the file that has ordinal, or nil.
+func (d *Directory) findCachedFile(ordinal uint64) *Segment {
+	segmentCache.mutex.Lock()
+	defer segmentCache.mutex.Unlock()
+	for _, cached := range segmentCache.segments {
+		if cached.directory == d && cached.index != nil && cached.File.Contains(ordinal) {
+			return cached.Segment
+		}
+	}
+	return nil
+}
+
 func (d *Directory) clearCache() {
 	segmentCache.mutex.Lock()
 	defer segmentCache.mutex.Unlock()

@@ -114,7 +114,11 @@ func (d *Directory) VerifyFile(ctx context.Context, file File) error {
 }
 
 func (d *Directory) installFile(path string, file File, existing []File) error {
-	defer d.clearCache()
+	defer func() {
+		d.replaceMutex.Lock() // A read with an earlier listing would otherwise cache an index that hides file.
+		defer d.replaceMutex.Unlock()
+		d.clearCache()
+	}()
 	if err := disk.CreateDirectory(d.fs, d.getGroupPath(file.First)); err != nil {
 		return err
 	}
