@@ -43,8 +43,10 @@ func abandonLocks(m *member) {
 		repayTime := time.Duration(m.roster.Limits.WindowBytes) * repayTimePerByte
 		for delay := repayTime; locks != nil && m.getHead(m.self) == head && wait.ForDuration(m.ctx, delay); delay += repayTime {
 			m.pushChain(locks, m.honest...)
-			m.actionCount.Add(1)
 			wait.ForDuration(m.ctx, time.Second)
+		}
+		if locks != nil && m.getHead(m.self) != head { // Only members that have locked the links finish them.
+			m.actionCount.Add(1)
 		}
 	})
 }

@@ -133,8 +133,7 @@ func repeatEnvelopes(m *member) {
 
 // floodRelays submits the same large batch, which follows a gap in the sequences, to every honest member again and
 // again. It also has all of them but the relay lock another one, so that each spends its own budget to finish it.
-// The submissions of several members get them paused, and their blocks would expire. So three take the budget for locks, and the
-// others that for submissions.
+// The submissions of several members get them paused, and their blocks can expire. So three omit the submissions.
 func floodRelays(m *member) {
 	const stepsPerLock, maxLockerCount = 4, 3
 	isAlone, isLocker := m.isMixed || m.countFaulty() == 1, m.position > 0 && m.position <= maxLockerCount
@@ -147,7 +146,7 @@ func floodRelays(m *member) {
 		if isAlone || !isLocker {
 			m.sendMessage(&wire.Submit{Entries: []evidence.Entry{batch}}, m.honest...)
 		}
-		if stepCount++; stepCount%stepsPerLock != 1 || !isAlone && !isLocker {
+		if stepCount++; stepCount%stepsPerLock != 1 {
 			return
 		}
 		if locks := m.echoSubjects(m.honest, head, c.getBatch(head, 1, body)); locks != nil {
