@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/binary"
 	"errors"
+	"slices"
 
 	"github.com/hillcrest-clearing/quorate/evidence"
 	"github.com/hillcrest-clearing/quorate/internal/store/periodfile"
@@ -11,11 +12,29 @@ import (
 
 // ancestry identifies the removed links that are proven ancestors of the store's heads. Without a complete row,
 // nothing else distinguishes them from the links that had the same heights before the group restored its backups.
+//
+// The proof runs down from the heads, and a scan runs up. So it covers one window at a time, and keeps marks from which it proves the next.
 type ancestry struct {
 	periodfile.Span
 	// digestPrefixes is indexed by ordinal - First. An element is 0 if no link at its ordinal is proven.
 	digestPrefixes []uint64
+	// marks are in descending order of ordinal.
+	marks     []ancestryMark
+	hasWarned bool
 }
+
+// ancestryMark has, by sender, the height and digest that the links from ordinal on expect of its last link below ordinal.
+type ancestryMark struct {
+	ordinal  uint64
+	expected []evidence.Position
+}
+
+const (
+	// A window has the part 1/windowsPerGroup of tuning.periodGroupSize, which takes 8 MiB.
+	windowsPerGroup = 16
+	// One trace adds at most markFanOut marks. Each factor of that in the number of windows costs one more pass over the links.
+	markFanOut = 64
+)
 
 func getDigestPrefix(link evidence.Delivery) uint64 {
 	return max(binary.BigEndian.Uint64(link.Ready.Digest[:]), 1)
@@ -31,34 +50,46 @@ func (a *archive) readAncestor(proven *ancestry, ordinal uint64) (_ evidence.Del
 	return link, err == nil
 }
 
-// traceAncestry follows each sender's predecessor digests through the removed links, down to the ordinal first.
+// traceAncestry moves proven to the window that starts at the removed link first, which must be above the previous window.
+// It follows each sender's predecessor digests down from the nearest mark.
 // An unreadable link leaves its sender's lower links unproven, down to the next readable one with a complete row,
 // or to the link below a declared loss.
-func (a *archive) traceAncestry(ctx context.Context, covered *progress, first uint64) (ancestry, error) {
-	end := min(a.localStart.Load(), covered.linkCount)
-	expected, err := a.findRemovedHeads(ctx, covered, end)
-	if err != nil {
-		return ancestry{}, err
+func (a *archive) traceAncestry(ctx context.Context, covered *progress, proven *ancestry, first uint64) error {
+	proven.marks = slices.DeleteFunc(proven.marks, func(mark ancestryMark) bool { return mark.ordinal <= first })
+	if len(proven.marks) == 0 {
+		end := min(a.localStart.Load(), covered.linkCount)
+		heads, err := a.findRemovedHeads(ctx, covered, end)
+		if err != nil {
+			return err
+		}
+		proven.marks = []ancestryMark{{ordinal: end, expected: heads}}
 	}
-	proven := ancestry{Span: periodfile.Span{First: first, End: end}, digestPrefixes: make([]uint64, end-first)}
-	hasWarned := false
-	for ordinal := end; ordinal > first && ctx.Err() == nil; {
+	start, windowSize := proven.marks[len(proven.marks)-1], max(a.tuning.periodGroupSize/windowsPerGroup, 1)
+	expected, markDistance := slices.Clone(start.expected), windowSize*((start.ordinal-first)/(windowSize*markFanOut)+1)
+	proven.Span = periodfile.Span{First: first, End: min(start.ordinal, first+windowSize)}
+	proven.digestPrefixes = append(proven.digestPrefixes[:0], make([]uint64, proven.End-first)...)
+	for ordinal := start.ordinal; ordinal > first && ctx.Err() == nil; {
+		if ordinal < start.ordinal && (ordinal-first)%markDistance == 0 {
+			proven.marks = append(proven.marks, ancestryMark{ordinal: ordinal, expected: slices.Clone(expected)})
+		}
 		ordinal--
 		stored, _ := a.readRow(ordinal) // It is nil if the row is damaged.
 		link, _, err := a.readMatchingLink(ordinal, func(link evidence.Delivery) bool {
 			return a.checkAncestor(link, stored, expected[link.Ready.Sender])
 		})
 		if err == nil {
-			proven.digestPrefixes[ordinal-first] = getDigestPrefix(link)
+			if proven.Contains(ordinal) {
+				proven.digestPrefixes[ordinal-first] = getDigestPrefix(link)
+			}
 			expected[link.Ready.Sender] = evidence.Position{Height: link.Ready.Height - 1, Digest: link.Ready.Predecessor}
 		} else if listError := a.checkPeriodFiles(ordinal); listError != nil {
-			return ancestry{}, listError
-		} else if !hasWarned && errors.Is(err, errOtherLinks) {
-			hasWarned = true
+			return listError
+		} else if !proven.hasWarned && errors.Is(err, errOtherLinks) {
+			proven.hasWarned = true
 			a.logger.Warn("the rebuild omits archived links that are not proven ancestors of the heads", "ordinal", ordinal, "error", err)
 		}
 	}
-	return proven, ctx.Err()
+	return ctx.Err()
 }
 
 // checkAncestor reports whether link is proven by its row stored, which may be nil, lost or unchecked, or else by its sender's

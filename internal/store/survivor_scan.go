@@ -138,13 +138,13 @@ func (a *archive) scanSurvivors(ctx context.Context, covered *progress, first ui
 }
 
 // locateSurvivor sets the record of a link that is removed, or whose row points to a repair. It updates proven on demand.
-func (a *archive) locateSurvivor(ctx context.Context, covered *progress, proven *ancestry, found *survivor) (err error) {
+func (a *archive) locateSurvivor(ctx context.Context, covered *progress, proven *ancestry, found *survivor) error {
 	switch stored := found.stored; {
 	case stored != nil && stored.isLost() && a.isDeclaredLost(stored):
 	case a.isRemoved(found.ordinal):
 		if stored == nil || stored.isLost() {
 			if !proven.Contains(found.ordinal) {
-				if *proven, err = a.traceAncestry(ctx, covered, found.ordinal); err != nil {
+				if err := a.traceAncestry(ctx, covered, proven, found.ordinal); err != nil {
 					return err
 				}
 			}
