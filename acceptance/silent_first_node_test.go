@@ -72,6 +72,21 @@ func TestRelativeStartOfAFeedExcludesTheWaitForANode(t *testing.T) {
 	}
 }
 
+// The group's time differs from the host's clock, and a follower serves no time.
+func TestRelativeStartOfAFeedCountsFromAFallbackWithTrustedTime(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1)
+	member := c.nodes[0]
+	member.publishBulletin(t, object{"body": "halt"}, http.StatusCreated)
+	follower := startFollower(t, c, "follower", member)
+	cursorPath, startTime := filepath.Join(t.TempDir(), "cursor"), getTrueTime()
+	runCommand(t, 0, member.addConnectionFlags(follower.addConnectionFlags(
+		"subscribe", "--from-time", "-10m", "--count", "1", "--cursor-file", cursorPath, "--allow-loss")...)...)
+	if now := readFromTime(t, cursorPath).Add(10 * time.Minute); now.Sub(startTime).Abs() > time.Minute {
+		t.Errorf("the relative time counts from %s, expected about %s", now, startTime)
+	}
+}
+
 func readFromTime(t *testing.T, cursorPath string) time.Time {
 	t.Helper()
 	var saved struct {

@@ -169,11 +169,7 @@ func (s *subscribeCommand) resolveFromTime(first *client.Client) (err error) {
 		return err
 	}
 	s.timeRange.startTime = time.Now()
-	for _, node := range append([]*client.Client{first}, s.fallbacks...) {
-		if s.options.FromTime, _, err = s.timeRange.resolveTimes(s.command, node); err == nil {
-			break
-		}
-	}
+	s.options.FromTime, _, err = s.timeRange.resolveTimes(s.command, append([]*client.Client{first}, s.fallbacks...)...)
 	return err
 }
 

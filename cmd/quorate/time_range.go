@@ -32,24 +32,36 @@ func (f *timeRangeFlags) addFlags(command *cobra.Command) {
 }
 
 // resolveTimes returns nil for an unset flag. Relative times use the group's clock, which
-// stamped the bulletins, unless the node has no trusted time.
-func (f *timeRangeFlags) resolveTimes(command *cobra.Command, node *client.Client) (from, to *evidence.Time, err error) {
+// stamped the bulletins, unless none of nodes has trusted time.
+func (f *timeRangeFlags) resolveTimes(command *cobra.Command, nodes ...*client.Client) (from, to *evidence.Time, err error) {
 	now := cmp.Or(f.startTime, time.Now())
 	if timearg.IsRelative(f.from) || timearg.IsRelative(f.to) || timearg.IsRelative(f.asOf) {
-		ctx, cancel := context.WithTimeout(command.Context(), lookupTimeout)
-		defer cancel()
-		switch trusted, err := node.GetTime(ctx); {
+		switch trusted, err := readTrustedTime(command.Context(), nodes); {
 		case client.HasCode(err, client.CodeTimeUnavailable):
 			printNotice(command, "the node has no trusted time, so relative times use this host's clock")
 		case err != nil:
 			return nil, nil, err
 		case f.startTime.IsZero():
-			now = trusted.Latest.ToTime()
+			now = trusted
 		default:
-			now = trusted.Latest.ToTime().Add(-time.Since(f.startTime))
+			now = trusted.Add(-time.Since(f.startTime))
 		}
 	}
 	return f.resolveTimesAt(now)
+}
+
+// readTrustedTime returns the end of the interval of the first of nodes that has one. Its error has CodeTimeUnavailable if any node's has.
+func readTrustedTime(ctx context.Context, nodes []*client.Client) (_ time.Time, failure error) {
+	for _, node := range nodes {
+		ctx, cancel := context.WithTimeout(ctx, lookupTimeout)
+		trusted, err := node.GetTime(ctx)
+		if cancel(); err == nil {
+			return trusted.Latest.ToTime(), nil
+		} else if !client.HasCode(failure, client.CodeTimeUnavailable) {
+			failure = err
+		}
+	}
+	return time.Time{}, failure
 }
 
 // resolveTimesAt is resolveTimes with relative times that count from now.
