@@ -38,7 +38,7 @@ func (r *archiver) restoreMissingFiles(ctx context.Context, span periodfile.Span
 		if err != nil {
 			return err
 		}
-		rest.First, err = r.fillGap(ctx, gap, nil, nil)
+		rest.First, err = r.fillGap(ctx, gap, nil)
 		state.passError = selectError(state.passError, err)
 	}
 	isPaused, hasProbedAll := rest.First < rest.End && ctx.Err() == nil, state.hasProbedAll.Load()
@@ -79,7 +79,7 @@ func (r *archiver) recheckGaps(ctx context.Context, span periodfile.Span) (hasRe
 		}
 		if gap.First < gap.End {
 			restoredCount := r.restoredCount
-			_, err := r.fillGap(ctx, gap, nil, nil)
+			_, err := r.fillGap(ctx, gap, nil)
 			state.passError = selectError(state.passError, err)
 			return r.restoredCount > restoredCount
 		}
@@ -103,12 +103,12 @@ func (r *archiver) findGap(ctx context.Context, span periodfile.Span) (periodfil
 
 // fillGap writes the files of gap around the links that no peer supplies. It returns the ordinal at which it has
 // stopped, which is gap.End unless r.probedCount has reached maxAttemptCount. If the gap is
-// in a damaged file, damage describes that, and retained is as in periodfile.Plan.
-func (r *archiver) fillGap(ctx context.Context, gap periodfile.Span, damage error, retained []periodfile.File) (end uint64, failure error) {
+// in a damaged file, damage describes that.
+func (r *archiver) fillGap(ctx context.Context, gap periodfile.Span, damage error) (end uint64, failure error) {
 	for gap.First < gap.End && (failure == nil || r.probedCount < maxAttemptCount) {
 		plan, source, err := r.planFile(ctx, gap)
 		if plan.First < plan.End && (err == nil || errors.Is(err, errNotSupplied)) {
-			plan.Retained = retained
+			plan.RetainsAll = true // An operator can put a file back at any time, and it may have the only copy of its other links.
 			if writeError := r.writePlan(ctx, plan, source); writeError != nil {
 				err = writeError
 			} else {

@@ -30,7 +30,7 @@ func (r *archiver) ensureFile(ctx context.Context, ordinal uint64) (periodfile.S
 		r.store.retention.isListed.Store(false)
 	}
 	if file.Name == "" {
-		_, err = r.fillGap(ctx, span, nil, nil)
+		_, err = r.fillGap(ctx, span, nil)
 		return span, err
 	}
 	if hasChanged, err := r.supersedeStaleFiles(ctx, file.Span); err != nil {
@@ -56,7 +56,7 @@ func (r *archiver) replaceDamagedFile(ctx context.Context, file periodfile.File,
 	}
 	r.probedCount = 0 // The size of the file bounds this search.
 	for _, gap := range r.listUncoveredSpans(ctx, file, existing) {
-		_, err := r.fillGap(ctx, gap, damage, existing)
+		_, err := r.fillGap(ctx, gap, damage)
 		failure = selectError(failure, err)
 	}
 	overlapping, err := r.files.ListOverlapping(span)

@@ -28,6 +28,8 @@ type Plan struct {
 	Ranges []evidence.SequenceRange
 	// Retained has the files that stay although they overlap the span, unless it has all their ordinals.
 	Retained []File
+	// RetainsAll adds each existing file to Retained.
+	RetainsAll bool
 	// MinRevision is a lower bound for the revision in its name. It exceeds that of an intact file which readers must then ignore.
 	MinRevision uint64
 }
@@ -66,7 +68,7 @@ func (d *Directory) WriteFile(ctx context.Context, plan *Plan, writeLinks func(w
 		return err
 	}
 	existing = slices.DeleteFunc(existing, func(other File) bool {
-		return slices.Contains(plan.Retained, other) && !plan.ContainsSpan(other.Span)
+		return (plan.RetainsAll || slices.Contains(plan.Retained, other)) && !plan.ContainsSpan(other.Span)
 	})
 	file := File{Span: plan.Span, Name: plan.formatName(existing)}
 	path := filepath.Join(d.path, temporaryName)
