@@ -29,6 +29,12 @@ func hasTombstone(path string) bool {
 	return err == nil
 }
 
+// isEmptyFile reports whether path has no bytes. That is how an operator gives up an archive file in a restore.
+func isEmptyFile(path string) bool {
+	info, err := os.Stat(path)
+	return err == nil && info.Size() == 0
+}
+
 // listEvidenceFiles replaces each directory in paths by the exports and checkpoint files below it.
 func listEvidenceFiles(paths []string) (files []string, err error) {
 	for _, root := range paths {
@@ -47,7 +53,7 @@ func listEvidenceFiles(paths []string) (files []string, err error) {
 			if isIgnored := strings.HasPrefix(name, ".") || name == "superseded" || name == "lost+found"; isIgnored && entry.IsDir() {
 				return fs.SkipDir
 			} else if extension := filepath.Ext(name); !isIgnored && !entry.IsDir() &&
-				(extension == ".export" || extension == checkpointstore.FileExtension) && !hasTombstone(path) {
+				(extension == ".export" || extension == checkpointstore.FileExtension) && !hasTombstone(path) && !isEmptyFile(path) {
 				files = append(files, path)
 			}
 			return nil

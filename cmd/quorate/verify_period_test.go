@@ -35,11 +35,14 @@ func TestArchiveDirectoryProvesAPeriodWithoutANode(t *testing.T) {
 	}
 	cluster.Stop()
 	writeTestFile(t, filepath.Join(directory, "a.lost"), "")
+	writeTestFile(t, filepath.Join(directory, "lost_000000000007-000000000009.export"), "") // An operator has given up that file.
 	runQuorate(t, 0, arguments...)
 	runQuorate(t, exitCodeUsage, append(arguments[:3:3], directory)...)
 
 	paths, _ := filepath.Glob(filepath.Join(directory, "epoch-*", "*", "*.export"))
-	for _, damage := range []func(string) error{func(path string) error { return os.Truncate(path, 300) }, os.Remove} {
+	for _, damage := range []func(string) error{
+		func(path string) error { return os.Truncate(path, 300) }, func(path string) error { return os.Truncate(path, 0) }, os.Remove,
+	} {
 		for _, path := range paths {
 			if err := damage(path); err != nil {
 				t.Fatal(err)
