@@ -37,8 +37,8 @@ func newRosterFetchCommand() *cobra.Command {
 		Short: "Save the rosters that the group has adopted",
 		Long: `Save the roster of the node's current epoch, with all earlier ones and their closings.
 If FILE exists, it must be a roster of the same chain. It is then extended, and keeps its addresses.
-It loses the epochs that a restore of the group has rolled back.
-In a successor without its closing, those that nobody has reviewed are replaced by the node's.`,
+It loses the epochs that a restore of the group has rolled back, and a successor in whose place the group
+has adopted another. In a successor without its closing, the addresses that nobody has reviewed are replaced by the node's.`,
 		Example: "  sudo quorate roster fetch --config /etc/quorate/config.toml --output /etc/quorate/roster.json",
 		Args:    cobra.NoArgs,
 	}
@@ -77,6 +77,9 @@ func extendSavedRoster(path string, adopted *evidence.RosterFile) error {
 		err = config.RestoreFetchedAddresses(path, existing, adopted)
 	}
 	if err == nil {
+		if _, err := existing.MergeEpochs(adopted); errors.Is(err, evidence.ErrTwoSuccessors) {
+			existing = existing.GetAdopted() // The group can no longer adopt a successor that has no closing.
+		}
 		adopted, err = config.ExtendRoster(existing, adopted)
 	}
 	if err != nil {

@@ -1,11 +1,13 @@
 package main
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
 	"slices"
 	"testing"
 
+	"github.com/hillcrest-clearing/quorate/evidence"
 	"github.com/hillcrest-clearing/quorate/internal/addressbook"
 	"github.com/hillcrest-clearing/quorate/internal/config"
 	"github.com/hillcrest-clearing/quorate/internal/testkit/testroster"
@@ -39,5 +41,38 @@ func TestFetchAdoptsNoUnreviewedAddress(t *testing.T) {
 	}
 	if saved.PreviousClosing == nil || !slices.Equal(saved.Addresses, expected) {
 		t.Errorf("closing is %v and addresses are %v, expected a closing and %v", saved.PreviousClosing, saved.Addresses, expected)
+	}
+}
+
+func TestFetchReplacesOnlyAnUnadoptedSuccessorByItsRival(t *testing.T) {
+	first := testroster.NewFirstEpoch(4)
+	heads, drafted := first.GetStartHeads(), first.NewSuccessor(nil, []string{"node-1"})
+	recovered := first.Recover(evidence.Recovery{SequenceFloor: 100}, heads, 0).File
+	changed := first.Adopt(first.NewSuccessor(nil, []string{"node-2"}), heads, 0).File
+	collected, previous := *drafted.File, *first.File
+	previous.Addresses = slices.Repeat([]string{"liar:1"}, 4)
+	collected.Predecessor, collected.Addresses = &previous, previous.Addresses
+	for name, test := range map[string]struct {
+		existing, adopted, expected *evidence.RosterFile
+		expectedError               error
+	}{
+		"a recovery":         {&collected, recovered, recovered, nil},
+		"another successor":  {&collected, changed, changed, nil},
+		"no successor yet":   {&collected, first.File, drafted.File, nil},
+		"two with a closing": {changed, first.Adopt(drafted, heads, 0).File, changed, evidence.ErrTwoSuccessors},
+	} {
+		path := filepath.Join(t.TempDir(), "roster.json")
+		if err := saveAdoptedRoster(path, test.existing); err != nil {
+			t.Fatal(err)
+		} else if err := saveAdoptedRoster(path, test.adopted); !errors.Is(err, test.expectedError) {
+			t.Errorf("%s: error is %v, expected %v", name, err, test.expectedError)
+		}
+		saved, err := config.ReadSignedRoster(path)
+		if err != nil {
+			t.Fatal(err)
+		} else if saved.Roster.GetDigest() != test.expected.Roster.GetDigest() || !slices.Equal(saved.Addresses, test.expected.Addresses) {
+			t.Errorf("%s: the file has the roster %s at %v, expected %s at %v",
+				name, saved.Roster.GetDigest(), saved.Addresses, test.expected.Roster.GetDigest(), test.expected.Addresses)
+		}
 	}
 }
