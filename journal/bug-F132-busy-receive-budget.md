@@ -15,8 +15,8 @@ made every such message wait 3.0 s on average, in simulated time. That is longer
 
 **Cost.** An honest peer that is busy, such as a supplier on a slow link, has two slots. Under this attack it waits about 5 s instead of 3, by calculation.
 
-**What remains.** Faulty peers that stay idle for a minute can then fill the buffer for one or two transfers each.
-`TestFirstTransfersOfFaultyPeersDelayNoBlockBeyondItsLifetime` in `transport` is expected to fail: at 61 members an honest peer's large message waits 12 s, in simulated time.
+**What remained.** Faulty peers that stay idle for a minute could then fill the buffer for one or two transfers each.
+`TestFirstTransfersOfFaultyPeersDelayNoBlockBeyondItsLifetime` in `transport` showed it: at 61 members an honest peer's large message waited 12 s, in simulated time.
 
 **Attempt, undone.** Ending a first transfer once it counts as slow, after 0.5 s instead of 2 s, leaves 3 s. That is still over a block's lifetime, and it would cut off honest peers on slow links.
 
@@ -25,4 +25,13 @@ an honest message of 2 MiB that takes 20 ms arrived after 1.1 s instead of 8.0 s
 Without the change, that wait needs a slower link: a message that takes 2.5 s also arrived after 12 minutes. A slot reserved for the relay would not help, because blocks arrive through any forwarder.
 
 **Why no order of the queue helps.** Before its transfer, an idle faulty peer looks like an honest one, and it can send all but the last byte. So a node either holds `f` such messages, which is 160 MiB at 61 members and 5 GiB at 1,000,
-or lets the honest one wait for `f/3` timeouts. Writing the excess to disk would end the wait, and would let the faulty members fill that much of the disk that votes need. It was not built.
+or lets the honest one wait for `f/3` timeouts. Writing the excess to disk would end the wait, and would let the faulty members fill that much of the disk that votes need.
+
+**Second fix.** The excess goes to disk after all. A message that has waited 50 ms for the buffer (times `n/50` in a large group) arrives in an unnamed scratch file, and takes memory only once it is complete,
+from a budget that no stalled transfer can hold. A file is refused unless 1 GiB stays free beyond all such files, which answers the objection above. The queue and its timeouts remain for that case.
+
+**Test.** The marked test timed `reserveBytes` alone, which no longer decides. Its replacement of the same name uses real connections: 20 peers send all but the last byte of 8 MiB, no timeout ever ends them,
+and two honest messages arrive, one of them from a peer that counts as slow. Without the files it hangs.
+
+**Cost.** Under that attack a large message waits 50 ms and is copied through the page cache. The liars hold up to 160 MiB of disk at 61 members, 800 MiB at 301 and 5 GiB at 1,000, or twice that with a second process each.
+With less than 1 GiB free, the wait of 12 s is back.

@@ -158,6 +158,7 @@ func openNode(service *Service, settings *config.Node) (_ *Node, err error) {
 		ServeSuccessor:     node.serveSuccessor,
 		HandleRefusal:      node.successors.requestFetch,
 		HandleDial:         node.successors.handleDial,
+		CreateScratchFile:  node.store.CreateScratchFile,
 		IsIdle:             settings.IsIdle,
 		MemberHosts:        node.memberHosts,
 	})

@@ -38,7 +38,7 @@ func newConnection(ctx context.Context, peer *peer, session session) *connection
 	c.socket.paceExcess = c.paceExcessBytes
 	c.lifetime, c.abort = context.WithCancelCause(ctx)
 	c.queue = sendQueue{
-		allowance: peer.network.limits.peerAllowance, totalBytes: &peer.network.queuedBytes,
+		allowance: peer.network.limits.peerAllowance, totalBytes: &peer.network.queuedBytes, overflows: &peer.network.overflows,
 		startWriter: func() { go c.runWriter() }, hasWriter: true, isFlushDue: true,
 	}
 	// Closing the TLS stream could block on its closure alert. Frames make truncation harmless.
@@ -120,10 +120,11 @@ func (c *connection) receiveMessage(reader io.Reader, messageSize int) error {
 		wait(c.peer.index)
 	}
 	if network.limits.usesSharedBuffer(messageSize) {
-		bufferSize := computeBufferSize(messageSize)
-		reservation, err := network.receiveBudget.reserveBytes(c.lifetime, &c.peer.history, bufferSize, c.abort)
+		reservation, file, err := c.reserveBufferOrFile(messageSize)
 		if err != nil {
 			return err
+		} else if file != nil {
+			return c.receiveThroughFile(reader, file)
 		}
 		defer reservation.releaseBytes()
 		stopTimers = reservation.stopTimers
@@ -137,6 +138,20 @@ func (c *connection) receiveMessage(reader io.Reader, messageSize int) error {
 		return err
 	}
 	return c.deliverMessage(message)
+}
+
+// reserveBufferOrFile returns a file if the receiveBudget is busy.
+func (c *connection) reserveBufferOrFile(messageSize int) (reserved reservation, file *scratchFile, err error) {
+	network, bufferSize := c.peer.network, computeBufferSize(messageSize)
+	ctx, cancel := context.WithTimeout(c.lifetime, network.limits.budgetTimeout)
+	defer cancel()
+	reserved, err = network.receiveBudget.reserveBytes(ctx, &c.peer.history, bufferSize, c.abort)
+	if err == nil || c.lifetime.Err() != nil {
+		return reserved, nil, err
+	} else if file, err = network.scratch.openFile(messageSize); err != nil {
+		reserved, err = network.receiveBudget.reserveBytes(c.lifetime, &c.peer.history, bufferSize, c.abort)
+	}
+	return reserved, file, err
 }
 
 // deliverMessage fails only if the connection has ended, so a replaced connection cannot reorder messages.

@@ -10,8 +10,8 @@ import (
 // MaxMessageSize is the size limit of one message, unless the roster allows a longer chain of links.
 const MaxMessageSize = 8 << 20
 
-// Send queues. An empty queue accepts any message. Otherwise a queue accepts a message if it
-// stays within limits.peerAllowance, or if both of these bounds hold.
+// Send queues. A queue accepts a message if it stays within limits.peerAllowance, or if both of these
+// bounds hold. An empty queue accepts any other message as one of the overflowMessages.
 const (
 	maxQueueBytes      = MaxMessageSize
 	maxTotalQueueBytes = 32 << 20
@@ -85,6 +85,8 @@ type limits struct {
 	peerAllowance int
 	// See receiveBudget.
 	slowFrameThreshold, fastFrameTimeout, slowFrameTimeout, slowPeerPeriod time.Duration
+	// budgetTimeout is the wait for the receiveBudget after which a message goes to a scratch file.
+	budgetTimeout time.Duration
 }
 
 // computeLimits returns the limits for roster. In a large group the periods grow with the
@@ -113,6 +115,7 @@ func computeLimits(roster *evidence.Roster) limits {
 		slowFrameThreshold: scaleMilliseconds(500),
 		fastFrameTimeout:   scaleMilliseconds(2_000),
 		slowFrameTimeout:   scaleMilliseconds(60_000),
+		budgetTimeout:      scaleMilliseconds(50),
 		slowPeerPeriod:     scaleMilliseconds(60_000),
 	}
 }

@@ -19,6 +19,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/hillcrest-clearing/quorate/evidence"
+	"github.com/hillcrest-clearing/quorate/internal/disk"
 	"github.com/hillcrest-clearing/quorate/internal/ratelimit"
 	"github.com/hillcrest-clearing/quorate/internal/wait"
 )
@@ -54,6 +55,9 @@ type Config struct {
 	HandleRefusal func(peer int)
 	// HandleDial is called when a dial of address has reached a process that runs Roster as peer. It may be nil.
 	HandleDial func(peer int, address string)
+	// CreateScratchFile returns an empty file that its Close deletes, or fails unless the disk has room for totalBytes
+	// in such files. It may be nil. Without a file, faulty peers can delay or displace the large messages of others.
+	CreateScratchFile func(totalBytes int64) (disk.File, error)
 	// IsIdle makes the endpoint dial nobody and refuse every member. It still answers FetchSuccessor.
 	IsIdle bool
 	// MemberHosts may be that of the previous epoch's Network, which must have stopped. It may be nil.
@@ -82,6 +86,8 @@ type Network struct {
 	// queuedBytes is the sum of queuedBytes over all send queues.
 	queuedBytes                    atomic.Int64
 	receiveBudget                  *receiveBudget
+	scratch                        scratchFiles
+	overflows                      overflowMessages
 	logLimiter, directWriteLimiter ratelimit.Limiter
 	directWriteBurst               time.Duration
 	dialSlots                      *semaphore.Weighted
@@ -135,6 +141,11 @@ func listenWithLimits(config Config, limits limits) (*Network, error) {
 		receiveBudget: newReceiveBudget(limits), directWriteBurst: computeDirectWriteBurst(config.Roster.GetMemberCount()),
 		dialSlots: semaphore.NewWeighted(int64(limits.dialSlotCount)), settledSignal: make(chan struct{}),
 	}
+	network.scratch.createFile = config.CreateScratchFile
+	network.overflows = overflowMessages{
+		scratch: &network.scratch, maxResidentBytes: max(2*MaxMessageSize, limits.maxMessageSize),
+		byData: map[overflowKey]*overflowMessage{},
+	}
 	for index := range config.Roster.Members {
 		network.peers = append(network.peers, newPeer(network, index))
 	}
@@ -162,7 +173,7 @@ func (n *Network) Run(ctx context.Context) error {
 // GetListenAddress returns the bound address, with the actual port if ListenAddress has port 0.
 func (n *Network) GetListenAddress() string { return n.listener.Addr().String() }
 
-// Send writes or queues message for peer, and never blocks. message must not change afterwards, and may
+// Send writes or queues message for peer, and never waits for the network. message must not change afterwards, and may
 // be shared between peers. Send returns false if it dropped the message: there is no
 // connection, the queue is full, or it is empty or above the size limit. See MaxMessageSize.
 func (n *Network) Send(peer int, message []byte) bool { return n.peers[peer].sendMessage(message) }

@@ -18,6 +18,7 @@ const fastMessageCount = 3
 
 // receiveBudget bounds the memory of incomplete messages that exceed limits.peerAllowance.
 // Such a message waits for its share in FIFO order, and must then arrive within a timeout.
+// After limits.budgetTimeout it takes a scratch file instead, if the disk has room. The rules below matter if it has none.
 //
 // A peer whose message took longer than slowFrameThreshold uses a separate budget, with a longer
 // timeout, for slowPeerPeriod. So a slow network makes progress, and slow senders delay only each other.
@@ -27,6 +28,8 @@ const fastMessageCount = 3
 type receiveBudget struct {
 	limits           limits
 	fast, slow, busy *semaphore.Weighted
+	// complete is for the messages that have arrived in a scratch file.
+	complete *semaphore.Weighted
 	// startedAt is the origin of the counter of transferHistory.transferTime.
 	startedAt time.Time
 }
@@ -60,10 +63,11 @@ func (b *receiveBudget) chargeTransfer(history *transferHistory, duration time.D
 
 func newReceiveBudget(limits limits) *receiveBudget {
 	return &receiveBudget{
-		limits: limits,
-		fast:   semaphore.NewWeighted(fastMessageCount * int64(limits.maxMessageSize)),
-		slow:   semaphore.NewWeighted(int64(limits.maxMessageSize)),
-		busy:   semaphore.NewWeighted((fastMessageCount - 1) * int64(limits.maxMessageSize)), startedAt: time.Now(),
+		limits:   limits,
+		fast:     semaphore.NewWeighted(fastMessageCount * int64(limits.maxMessageSize)),
+		slow:     semaphore.NewWeighted(int64(limits.maxMessageSize)),
+		complete: semaphore.NewWeighted(int64(limits.maxMessageSize)),
+		busy:     semaphore.NewWeighted((fastMessageCount - 1) * int64(limits.maxMessageSize)), startedAt: time.Now(),
 	}
 }
 

@@ -10,10 +10,13 @@ type sendQueue struct {
 	// allowance is limits.peerAllowance, and totalBytes is Network.queuedBytes.
 	allowance  int
 	totalBytes *atomic.Int64
+	overflows  *overflowMessages
 	// startWriter starts a goroutine that calls takeBatch until it returns false.
 	startWriter func()
 
-	mutex    sync.Mutex
+	mutex sync.Mutex
+	// overflow is nil, or precedes messages.
+	overflow *overflowMessage
 	messages [][]byte
 	// queuedBytes covers messages and the batch being written, with queueEntryOverhead for each message.
 	queuedBytes int
@@ -31,6 +34,7 @@ type sendQueue struct {
 
 // writeBatch is the work that the writer takes from the queue at once.
 type writeBatch struct {
+	overflow       *overflowMessage
 	messages       [][]byte
 	heartbeat      heartbeat
 	isHeartbeatDue bool
@@ -44,7 +48,8 @@ func (b *writeBatch) getSizeBound() int { return b.queuedBytes + frameHeaderSize
 // discardFrames empties the batch. It counts as queued until the next takeBatch.
 func (b *writeBatch) discardFrames() {
 	clear(b.messages)
-	b.messages, b.isHeartbeatDue = b.messages[:0], false
+	b.overflow.releaseMessage()
+	b.overflow, b.messages, b.isHeartbeatDue = nil, b.messages[:0], false
 }
 
 // pushMessage queues message if it is within the bounds described at maxQueueBytes. If isWriter,
@@ -53,11 +58,20 @@ func (q *sendQueue) pushMessage(message []byte) (isQueued, isWriter bool) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	cost := len(message) + queueEntryOverhead
-	isGuaranteed := q.queuedBytes == 0 || q.queuedBytes+cost <= q.allowance
-	if q.isClosed || !isGuaranteed && (q.queuedBytes+cost > maxQueueBytes || q.totalBytes.Load()+int64(cost) > maxTotalQueueBytes) {
+	switch {
+	case q.isClosed:
 		return false, false
+	case q.queuedBytes+cost <= q.allowance, q.queuedBytes+cost <= maxQueueBytes && q.totalBytes.Load()+int64(cost) <= maxTotalQueueBytes:
+		q.messages = append(q.messages, message)
+	case q.queuedBytes > 0:
+		return false, false
+	default:
+		var err error
+		if q.overflow, err = q.overflows.acquireMessage(message); err != nil {
+			return false, false
+		}
 	}
-	q.messages, q.wasActive = append(q.messages, message), true
+	q.wasActive = true
 	q.addQueuedBytes(cost)
 	isWriter, q.hasWriter = !q.hasWriter, true
 	return true, isWriter
@@ -108,12 +122,14 @@ func (q *sendQueue) takeBatch(batch *writeBatch) bool {
 	if cap(reusable) > maxRetainedQueueLength {
 		reusable = nil
 	}
-	if len(q.messages) == 0 && !q.isHeartbeatDue && !q.isFlushDue {
+	if q.overflow == nil && len(q.messages) == 0 && !q.isHeartbeatDue && !q.isFlushDue {
 		q.messages, q.hasWriter, *batch = reusable, false, writeBatch{}
 		return false
 	}
-	*batch = writeBatch{messages: q.messages, heartbeat: q.heartbeat, isHeartbeatDue: q.isHeartbeatDue, queuedBytes: q.queuedBytes}
-	q.messages, q.isHeartbeatDue, q.isFlushDue = reusable, false, false
+	*batch = writeBatch{
+		overflow: q.overflow, messages: q.messages, heartbeat: q.heartbeat, isHeartbeatDue: q.isHeartbeatDue, queuedBytes: q.queuedBytes,
+	}
+	q.overflow, q.messages, q.isHeartbeatDue, q.isFlushDue = nil, reusable, false, false
 	return true
 }
 
@@ -127,7 +143,8 @@ func (q *sendQueue) close() {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	q.addQueuedBytes(-q.queuedBytes)
-	q.messages, q.isClosed = nil, true
+	q.overflow.releaseMessage()
+	q.overflow, q.messages, q.isClosed = nil, nil, true
 }
 
 func (q *sendQueue) addQueuedBytes(delta int) {

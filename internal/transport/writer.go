@@ -83,27 +83,54 @@ func (c *connection) encryptBatch() error {
 	defer batch.discardFrames()
 	buffer := acquireBuffer(min(batch.getSizeBound(), maxRecordSize))
 	defer releaseBuffer(buffer)
-	record, encryptedSize := *buffer, 0
+	writer := recordWriter{connection: c, record: *buffer}
 	if batch.isHeartbeatDue {
-		record = appendHeartbeat(record, batch.heartbeat)
+		writer.record = appendHeartbeat(writer.record, batch.heartbeat)
 	}
-	for _, message := range batch.messages {
-		var header [frameHeaderSize]byte
-		for _, data := range [][]byte{appendMessageHeader(header[:0], len(message)), message} {
-			for len(record)+len(data) > cap(record) {
-				copiedCount := copy(record[len(record):cap(record)], data)
-				_, err := c.stream.Write(record[:cap(record)])
-				if encryptedSize += cap(record); err == nil && encryptedSize%maxFlushSize == 0 {
-					err = c.socket.flushRecords()
-				}
-				if err != nil {
-					return err
-				}
-				record, data = record[:0], data[copiedCount:]
-			}
-			record = append(record, data...)
+	if batch.overflow != nil {
+		if err := batch.overflow.writeFrame(&writer); err != nil {
+			return err
 		}
 	}
-	_, err := c.stream.Write(record)
+	for _, message := range batch.messages {
+		if err := writer.writeMessage(message); err != nil {
+			return err
+		}
+	}
+	_, err := c.stream.Write(writer.record)
 	return err
+}
+
+// recordWriter encrypts record whenever more data follows its capacity.
+type recordWriter struct {
+	*connection
+	record        []byte
+	encryptedSize int
+}
+
+func (w *recordWriter) writeMessage(message []byte) error {
+	var header [frameHeaderSize]byte
+	_, err := w.Write(appendMessageHeader(header[:0], len(message)))
+	if err == nil {
+		_, err = w.Write(message)
+	}
+	return err
+}
+
+// Write implements io.Writer.
+func (w *recordWriter) Write(data []byte) (int, error) {
+	rest := data
+	for len(w.record)+len(rest) > cap(w.record) {
+		copiedCount := copy(w.record[len(w.record):cap(w.record)], rest)
+		_, err := w.stream.Write(w.record[:cap(w.record)])
+		if w.encryptedSize += cap(w.record); err == nil && w.encryptedSize%maxFlushSize == 0 {
+			err = w.socket.flushRecords()
+		}
+		if err != nil {
+			return len(data) - len(rest), err
+		}
+		w.record, rest = w.record[:0], rest[copiedCount:]
+	}
+	w.record = append(w.record, rest...)
+	return len(data), nil
 }
