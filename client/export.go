@@ -27,7 +27,7 @@ type ExportOptions struct {
 	Senders []string
 	// FromSequence and ToSequence are inclusive, and apply to each sender. Zero is unbounded.
 	FromSequence, ToSequence uint64
-	// FromTime and ToTime select, for each sender, one gapless range of sequences that has
+	// FromTime and ToTime select, for each sender, one range of sequences that has
 	// every bulletin whose interval intersects [FromTime, ToTime].
 	FromTime, ToTime *evidence.Time
 	// WithholdBodies replaces each body with a salted commitment.

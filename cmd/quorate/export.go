@@ -47,8 +47,8 @@ func newExportCommand() *cobra.Command {
 An export covers whatever any honest node had delivered before the request. A node that cannot
 confirm this refuses.
 
-An export has one gapless range of sequences for each sender, so with --from-time or
---to-time it can also hold neighbors of the matching bulletins.
+An export has one range of sequences for each sender, without a gap but those of a restore.
+So with --from-time or --to-time it can also hold neighbors of the matching bulletins.
 
 The file has checkpoints, with which a quorum proves to an auditor that it omits nothing. For a
 time range they are included if reaching them adds at most 1%, or with --prove-complete.

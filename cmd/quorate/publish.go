@@ -48,7 +48,7 @@ the exact bytes of --file or of standard input. --jsonl publishes one bulletin f
 
 Each bulletin has an id, a random one by default, so a retry never publishes it twice.
 
-With --not-after, the node drops a bulletin that it cannot commit to by that trusted time.
+With --not-after, the node drops a bulletin whose interval would end after that trusted time.
 TIME is RFC 3339 with an offset, or a duration from the node's trusted time, such as +2s.
 
 Exit codes: 0 delivered, 2 invalid usage or input, 3 refused (not accepted),
