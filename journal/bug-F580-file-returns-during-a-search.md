@@ -7,4 +7,5 @@ The search read the files of one listing, and then found no gap in a later one. 
 The cost is one more listing for a search that ends without its links. The same race in `startImport` is untried.
 `TestSearchDoesNotEndWithoutAFileThatHasReturned` shows it.
 
-**F581, open.** `archive_unavailable` keeps naming a file that the operator has given up. Only the log names the next one, so the restore looks stuck.
+**F581.** `archive_unavailable` kept naming a file that the operator had given up, so the restore looked stuck. The store reported the first cause of the first unreadable file.
+Each read now replaces that cause, and a missing or unreadable file of any epoch precedes an invalid one, for which no restore waits. `TestStatsNameTheNextMissingFileAfterOneIsGivenUp` shows it.

@@ -11,7 +11,6 @@ import (
 
 	"github.com/hillcrest-clearing/quorate/evidence"
 	"github.com/hillcrest-clearing/quorate/internal/store/framing"
-	"github.com/hillcrest-clearing/quorate/internal/testkit/knownbug"
 )
 
 // buildIncarnations returns a chain of sender 0 with incarnationCount opening entries, each followed by three batches.
@@ -130,12 +129,32 @@ func TestDamageThatNobodyHasReadIsListedAsMissing(t *testing.T) {
 	name := formatFileName(archivePrefix, uint64(damaged.offset/smallTuning.segmentSize))
 	flipBit(t, fs, name, damaged.offset%smallTuning.segmentSize+framing.HeaderSize+2)
 	store = openTestStore(t, fs)
-	var violation error
-	if store.RecheckDamage(t.Context()); len(store.ListDamagedLinks(1)) == 0 {
-		violation = errors.New("the store lists no missing link, expected height 2")
+	if store.CheckLinks(t.Context(), func() bool { return false }) || len(store.ListDamage()) > 0 {
+		t.Fatal("the check is complete or has read a link, expected that it ends at once")
+	}
+	if !store.CheckLinks(t.Context(), func() bool { return true }) || len(store.ListDamagedLinks(1)) == 0 {
+		t.Error("the store lists no missing link, expected height 2")
 	}
 	if _, err := store.NewLinkReader().ReadLink(t.Context(), 0, 2); store.ClassifyRead(err) != ReadWrong {
 		t.Fatalf("the read of height 2 has the error %v, expected damage", err)
 	}
-	knownbug.ExpectFailure(t, "F459", violation)
+}
+
+func TestDamagedFileThatNobodyHasReadIsListedAsMissing(t *testing.T) {
+	t.Parallel()
+	_, fs, store := openMovedHistory(t)
+	requireNoError(t, store.Close())
+	editFile(t, fs, listPeriodFiles(fs)[0], func([]byte) []byte { return nil })
+	store = openRetainingStore(t, fs, testRetention)
+	if !store.CheckLinks(t.Context(), func() bool { return true }) {
+		t.Fatal("the check is incomplete, expected that it reads all links")
+	}
+	found := store.ListDamagedLinks(maxSuspectCount)
+	for sender := range store.GetHeads() {
+		_, err := store.FindSuppliedLink(sender, 0, time.Now().Add(time.Hour))
+		requireNoError(t, err)
+	}
+	if expected := store.ListDamagedLinks(maxSuspectCount); len(expected) == 0 || !slices.Equal(found, expected) {
+		t.Errorf("the missing links are %+v, expected %+v", found, expected)
+	}
 }

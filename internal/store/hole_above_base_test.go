@@ -7,7 +7,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/hillcrest-clearing/quorate/evidence"
-	"github.com/hillcrest-clearing/quorate/internal/testkit/knownbug"
 )
 
 // fetchBelowHole starts a store from a checkpoint at skippedCount, declares the heights 11 to 20 lost, and fetches the skipped links.
@@ -30,5 +29,5 @@ func fetchBelowHole(t *testing.T, skippedCount int) error {
 func TestSkippedLinksDirectlyBelowADeclaredHoleAreFetched(t *testing.T) {
 	t.Parallel()
 	requireNoError(t, fetchBelowHole(t, 9))
-	knownbug.ExpectFailure(t, "F460", fetchBelowHole(t, 10))
+	requireNoError(t, fetchBelowHole(t, 10))
 }

@@ -3,6 +3,7 @@ package store
 import (
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 
 	"github.com/hillcrest-clearing/quorate/evidence"
@@ -40,11 +41,15 @@ func (s *Store) CanFollow(head evidence.Head, link evidence.Delivery) bool {
 	if skippedHeight <= head.Height {
 		return link.Extends(head)
 	}
-	isOtherBranch := slices.ContainsFunc(s.getLosses().ranges, func(loss evidence.Loss) bool {
+	return !s.contradictsLoss(sender, head) && skippedHeight == s.SkipHoles(sender, head.Height)
+}
+
+// contradictsLoss reports whether a declared loss of sender follows another link than head at its height.
+func (s *Store) contradictsLoss(sender int, head evidence.Head) bool {
+	return slices.ContainsFunc(s.getLosses().ranges, func(loss evidence.Loss) bool {
 		return loss.Sender == s.roster.Members[sender].Name && loss.After.Height == head.Height &&
 			loss.After.Digest != head.Digest && loss.After.Digest != evidence.Digest{}
 	})
-	return !isOtherBranch && skippedHeight == s.SkipHoles(sender, head.Height)
 }
 
 // CrossesHole reports whether one of links, the next deliveries, is more than one above its sender's previous link.
@@ -60,6 +65,35 @@ func (s *Store) CrossesHole(links []evidence.Delivery) bool {
 // CommitAcrossHoles is Recover that atomically delivers links, each of which extends its sender's chain or starts above a hole.
 // The caller has verified that the group has delivered them. isOmission is true if links of other senders may precede them.
 func (s *Store) CommitAcrossHoles(links []evidence.Delivery, isOmission bool) error {
+	return s.commitHoles(links, func(a *archive) ([]Hole, error) {
+		if isOmission {
+			a.progress.markOmission()
+		}
+		return a.appendAcrossHoles(links, a.flushLostRows)
+	})
+}
+
+// unknownIncarnation is that of a head whose link the store has never had.
+const unknownIncarnation = math.MaxUint64
+
+// CommitLostTail is Recover that ends the chain of sender with a hole up to end, which is the retained head of a closed epoch.
+// The caller has found that no member supplies a link of that hole.
+func (s *Store) CommitLostTail(sender int, end evidence.Position) error {
+	return s.commitHoles(nil, func(a *archive) ([]Hole, error) {
+		hole := Hole{sender, a.getHead(sender).Height + 1, end.Height}
+		if hole.FirstHeight > hole.LastHeight {
+			return nil, nil
+		} else if err := a.appendHole(hole, end.LastSequence, a.flushLostRows); err != nil {
+			return nil, err
+		}
+		a.progress.heads[sender] = evidence.Head{Position: end, Incarnation: unknownIncarnation}
+		a.progress.unsortedEnd = a.progress.linkCount
+		return []Hole{hole}, nil
+	})
+}
+
+// commitHoles checks links, calls appendLinks within a recovery, and lists its result as damage.
+func (s *Store) commitHoles(links []evidence.Delivery, appendLinks func(*archive) ([]Hole, error)) error {
 	s.pauseCommits()
 	defer s.commitMutex.Unlock()
 	writer, err := s.loadWriter()
@@ -74,10 +108,7 @@ func (s *Store) CommitAcrossHoles(links []evidence.Delivery, isOmission bool) er
 	s.openedState = nil
 	var holes []Hole
 	_, err = s.recoverState(func(a *archive) (err error) {
-		if isOmission {
-			a.progress.markOmission()
-		}
-		holes, err = a.appendAcrossHoles(links, a.flushLostRows)
+		holes, err = appendLinks(a)
 		return err
 	})
 	for index := 0; index < len(holes) && err == nil; index++ {

@@ -96,6 +96,46 @@ func TestReadsStopAtAHoleUntilItIsRepaired(t *testing.T) {
 	requireRecordsOfLinks(t, store, links)
 }
 
+// The second case has no link of the sender at all.
+func TestLostTailIsAHoleUntilItIsRepairedOrDeclared(t *testing.T) {
+	t.Parallel()
+	links, _ := buildConfirmedChain(30)
+	end := links[29].GetHead().Position
+	for _, storedCount := range []int{10, 0} {
+		for _, isDeclared := range []bool{false, true} {
+			fs := vfs.NewCrashableMem()
+			store := openTestStore(t, fs)
+			requireNoError(t, store.Commit([]Write{{Deliveries: links[:storedCount]}}))
+			requireNoError(t, store.CommitLostTail(0, end))
+			store = openTestStore(t, fs.CrashClone(vfs.CrashCloneCfg{}))
+			waitUntil(t, "the hole is listed", func() bool { return !store.GetStats().IsIndexDamaged && len(store.ListDamage()) > 0 })
+			expected := buildLoss(links, 10, 30)
+			if storedCount == 0 {
+				expected.After = evidence.Position{}
+			}
+			missing := store.ListDamagedLinks(10)
+			if !slices.Equal(missing, []evidence.Loss{expected}) || store.GetHead(0).Position != end {
+				t.Fatalf("missing links are %+v below the head %+v, expected %+v", missing, store.GetHead(0), expected)
+			}
+			if _, err := readStream(store, StreamOptions{}); !errors.Is(err, ErrDamaged) {
+				t.Errorf("the stream has the error %v, expected ErrDamaged", err)
+			}
+			if _, err := store.FindIDs(t.Context(), IDScope{MaxHeight: 30}, []string{"new"}, nil); err == nil {
+				t.Error("the search for an id succeeds, expected an error")
+			}
+			kept := links
+			if isDeclared {
+				kept = links[:storedCount]
+				store.SetLosses([]evidence.Loss{expected})
+			} else {
+				waitUntil(t, "the repair", func() bool { return store.Repair(links) == nil })
+			}
+			waitUntil(t, "all links", store.HasAllLinks)
+			requireRecordsOfLinks(t, store, kept)
+		}
+	}
+}
+
 func TestReadsAndRetentionPassAHoleThatIsDeclaredLost(t *testing.T) {
 	t.Parallel()
 	links, _ := buildConfirmedChain(smallTuning.maxMemtableCount + 30) // The hole is written in parts.

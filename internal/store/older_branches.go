@@ -39,7 +39,7 @@ func (s *Store) removeOtherBranches(fetched []evidence.Delivery, fill *backfill,
 }
 
 // checkSuccessor returns nil if head is that of the store or the link above it extends it, errOtherBranch if not, or the error of its read.
-// A digest that proveOlderHead has saved counts only if that read fails.
+// A digest that proveOlderHead has saved counts only if that read fails. If the link above is declared lost, its Loss.After decides.
 func (s *Store) checkSuccessor(fill *backfill, sender int, head evidence.Head) error {
 	if proven, _ := fill.provenDigests.Load(sender); proven == head.Digest {
 		return nil
@@ -54,6 +54,10 @@ func (s *Store) checkSuccessor(fill *backfill, sender int, head evidence.Head) e
 	switch {
 	case err != nil && s.hasSavedProof(sender, head):
 		return nil
+	case errors.Is(err, errDeclaredLost):
+		if s.contradictsLoss(sender, head) {
+			return errOtherBranch
+		}
 	case err != nil:
 		return fmt.Errorf("read the link above it: %w", err)
 	case !successor.Extends(head):

@@ -71,6 +71,54 @@ func (s *Store) ScrubLinks(duration time.Duration) {
 	})
 }
 
+// CheckLinks reads each link once, the local ones first, and lists the damaged ones. It omits the moved links after one whose
+// read has an unknown outcome. It reports false if ctx has ended or shouldContinue has returned false before that.
+func (s *Store) CheckLinks(ctx context.Context, shouldContinue func() bool) (isComplete bool) {
+	for _, isMoved := range []bool{false, true} {
+		for _, holder := range append(s.listOlderStores(), s) {
+			span, _ := readArchive(holder, func(a *archive) (periodfile.Span, error) { // A closed store has none.
+				if isMoved {
+					return periodfile.Span{First: a.progress.base.linkCount, End: a.localStart.Load()}, nil
+				}
+				return periodfile.Span{First: max(a.progress.base.linkCount, a.localStart.Load()), End: a.getLinkCount()}, nil
+			})
+			for span.First < span.End {
+				if ctx.Err() != nil || !shouldContinue() {
+					return false
+				}
+				var err error
+				if span.First, err = holder.readFirstLinks(span); err == nil {
+					continue
+				} else if isMoved && s.ClassifyRead(err) == ReadUnknown {
+					break
+				}
+				suspect := holder.findSuspectSpan(span.First)
+				s.recheckLinks(ctx, holder, suspect)
+				span.First = max(span.First+1, suspect.End)
+			}
+		}
+	}
+	return true
+}
+
+// readFirstLinks reads the links of span for some milliseconds, and returns the ordinal of the first one that it has not read intact.
+func (s *Store) readFirstLinks(span periodfile.Span) (next uint64, err error) {
+	const stepTime = 20 * time.Millisecond
+	next = span.First
+	_, err = readArchive(s, func(a *archive) (none struct{}, _ error) {
+		cache, deadline := a.newReadCache(), time.Now().Add(stepTime)
+		for ; next < span.End && (next == span.First || time.Now().Before(deadline)); next++ {
+			if row, err := a.readRow(next); err != nil {
+				return none, err
+			} else if _, err := a.readDelivery(row, cache); err != nil && !errors.Is(err, errDeclaredLost) {
+				return none, err
+			}
+		}
+		return none, nil
+	})
+	return next, err
+}
+
 // scrubFiles finds and restores files that no read has asked for. A call lists all groups until it has found them
 // complete, and from then on one. Every 60th reads one random file, and has the revisions checked.
 func (r *archiver) scrubFiles(ctx context.Context) (err error) {

@@ -1,7 +1,6 @@
 package store
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"sync"
@@ -54,7 +53,7 @@ func (s *Stats) Include(other *Stats) {
 	s.MissingFiles = append(s.MissingFiles, other.MissingFiles...)
 	s.HasLostFiles = s.HasLostFiles || other.HasLostFiles
 	s.UnfetchedCount += other.UnfetchedCount
-	s.RetentionError = cmp.Or(s.RetentionError, other.RetentionError)
+	s.RetentionError = selectRetentionError(s.RetentionError, other.RetentionError)
 }
 
 // growthMeter computes a growth rate from the sizes that callers sample.

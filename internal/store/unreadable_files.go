@@ -1,6 +1,7 @@
 package store
 
 import (
+	"errors"
 	"slices"
 
 	"github.com/hillcrest-clearing/quorate/internal/store/periodfile"
@@ -24,8 +25,9 @@ func (r *retentionState) addUnreadable(ordinal uint64, cause error) (isFirst boo
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	newCount := 0
-	for _, file := range r.unreadable {
+	for index, file := range r.unreadable {
 		if file.ordinal == ordinal || file.failedSpan.Contains(ordinal) {
+			r.unreadable[index].cause = cause // The operator may have replaced the file.
 			return false
 		} else if !file.hasFailed() {
 			newCount++
@@ -79,12 +81,21 @@ func (r *retentionState) hasFailedToRestore(ordinal uint64) bool {
 	return slices.ContainsFunc(r.unreadable, func(file unreadableFile) bool { return file.failedSpan.Contains(ordinal) })
 }
 
-// getReadError returns why the first unreadable file is listed, or nil.
-func (r *retentionState) getReadError() error {
+// getReadError returns why an unreadable file is listed, or nil.
+func (r *retentionState) getReadError() (selected error) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	if len(r.unreadable) == 0 {
-		return nil
+	for _, file := range r.unreadable {
+		selected = selectRetentionError(selected, file.cause)
 	}
-	return r.unreadable[0].cause
+	return selected
+}
+
+// selectRetentionError returns first, unless that is nil or only reports an invalid file. A restore gives up such a file,
+// and waits for one that is missing or unreadable.
+func selectRetentionError(first, second error) error {
+	if first == nil || second != nil && errors.Is(first, periodfile.ErrInvalid) && !errors.Is(second, periodfile.ErrInvalid) {
+		return second
+	}
+	return first
 }
