@@ -38,7 +38,8 @@ func TestOneBackupOfALaterRecoveryPrevails(t *testing.T) {
 	})
 	knownbug.ExpectFailure(t, "K72", violation)
 
-	// The runbook's remedy.
+	// The remedy that the status names.
+	first.waitForAction(t, "awaiting_backups", "node-3", "until 2 have it")
 	runCommand(t, 0, "roster", "fetch", "--config", newest.getPath("config.toml"), "--output", first.getPath("later.json"))
 	first.flags = append(first.flags, "--roster-file", first.getPath("later.json"))
 	restoreNodes(t, []string{""}, first)

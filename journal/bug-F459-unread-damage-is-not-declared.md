@@ -10,13 +10,20 @@ A store now saves up to 1,024 ordinals of failed reads in `suspects-0`. A node w
 
 **Cost.** One optional file, which earlier releases ignore, and one synced write in a second with new damage. **Test.** `TestRestartForgetsNoDamagedFile`.
 
-## Open: damage that no read has met
+## Fixed: damage that no read has met
 
-If the other members start from a checkpoint, nobody reads the only backup before the recovery. The fetch of the skipped links finds the damage later, and a second restore declares it. No bulletin is lost that a copy has.
+If the other members start from a checkpoint, nobody read the only backup before the recovery. The fetch of the skipped links found the damage later, and only a second restore declared it.
+
+A member with lost votes now reads all its links once, from the start of its engine, and any other from the start of a recovery. Until then it lists every link as missing, and its list as provisional,
+as during a rebuild. So the recovery waits only until one member that has a link has read it.
 
 | Option | Why not |
 | --- | --- |
 | No start from a checkpoint in a marked restore | No member is ready until each has fetched the whole history. |
-| The only holder of a range reads it before its list is final | The group stays down for a pass over that history, whether or not it is damaged. This is the fix left to try, with a bound on its time. |
+| Only the sole holder of a range reads it | It learns that from the peers' statuses, so it would start late, and two holders can have the same damage. |
+| A pass without a bound | A group with an intact history of terabytes would stay down for hours. |
 
-Neither was built. `TestDamageThatNobodyHasReadIsListedAsMissing` is marked.
+**Cost.** One processor for up to a minute at each restored node. A recovery waits until a minute after the first start at most, if that node has the whole history.
+**What remains.** Damage that the pass does not reach in a minute still needs a second restore, which `history_unavailable` names. That one declares what the fetches have found meanwhile.
+
+**Tests.** `TestListOfLossesIsProvisionalUntilTheMemberHasReadItsLinks`, `TestDamageThatNobodyHasReadIsListedAsMissing` and `TestDamagedFileThatNobodyHasReadIsListedAsMissing`.

@@ -19,7 +19,7 @@ It names the latter after the decision too. A lasting recovery without such a pe
 | End a faulty member's claim by a timeout | It would declare a slow member's bulletins lost (K250). |
 
 **What remains.** With locks in the backups, a restore needs a quorum on one release. If that is the earlier one, F402 applies.
-The log can name an honest member with a slow search or the only copy, so the runbook says to ask its operator first.
+`epoch_closing` asks for that upgrade, or names the blockers with their `restore_without`. It can name an honest member with a slow search or the only copy, so the runbook says to ask its operator first.
 
 **Cost.** One pass over the missing ranges for each status of a recovery. No message or voting rule has changed.
 

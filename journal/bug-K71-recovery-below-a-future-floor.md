@@ -7,4 +7,6 @@ A member that has seen the floor above its time now keeps its lost state. The gr
 **Not fixed.** A floor of the last one plus a constant repeats if that recovery is rolled back. The last one plus the time exceeds 2^53 after five recoveries.
 The first floor after the wait could be below lost sequences, which is [K303](bug-K303-floor-below-lost-sequences.md).
 
+**What operators see.** `epoch_closing` states the time at which the wait ends. No setting shortens it: any lower floor can reuse a sequence.
+
 **Tests.** `TestRestoredGroupRecoversBelowAFloorInTheFuture` in `internal/node` requires the seal, and expects the wait. `TestPostdatedFloorEndsNoLostState` lets the time pass the floor.

@@ -10,4 +10,6 @@ A member whose key is newer than the rolled-back backup does not count towards `
 Seed 88116 of `combined.toml` ends so: of three restored members, one has the first recovery, one the second, and one a new key.
 Not built: counting the node's own `roster_file` in place of `f` members. It helps only firms that have updated that file, and lets one liar move a single node to the later recovery.
 
+**What operators see.** `awaiting_backups` names the member with the later recovery and the runbook's step. It used to recommend `restore_without`, which gives that history up.
+
 **Test.** `TestOneBackupOfALaterRecoveryPrevails` in `acceptance`, which also follows the runbook.

@@ -46,7 +46,7 @@ var peerFaults = []struct {
 	message, action string
 }{
 	{transport.StateStorageUnavailable, "The node of %s cannot write to its disk, so it does not vote.", "free space or repair the disk"},
-	{transport.StateCatchingUp, "The node of %s is catching up, so it does not vote yet.", "read its log if this lasts"},
+	{transport.StateCatchingUp, "The node of %s is catching up, so it does not vote yet.", "run `quorate status` there if this lasts"},
 	{transport.StateNoQuorum, "The node of %s reaches no quorum.", "check its network"},
 	{transport.StateTimeUnavailable, "The node of %s has no trusted time, so it does not vote.", "run `quorate status` there"},
 	{transport.StateSourceFailed, "The node of %s reports that its time source is faulty.", "run `quorate status` there"},
@@ -152,7 +152,8 @@ func (d *diagnoser) diagnoseStorage() {
 	if d.state.broadcast.Storage.IsHistoryUnavailable {
 		d.addError("history_unavailable", "This node lacks bulletins that no member has supplied for a minute.",
 			"Start a member that has them, or restore data_dir and archive_dir from a backup. The node goes on asking. "+
-				"If no copy exists, a restore of the whole group declares them lost.")
+				"If no copy exists, a restore of the whole group declares them lost, up to 512 ranges at a time: "+
+				"each member stops its node, writes \"restored\" into ORIGIN in its present data_dir, and starts it.")
 	}
 	const restoreAction = " If a restored group waits for a file, see \"A backup with a gap\" in operations.md."
 	if errors.Is(stats.RetentionError, disk.ErrUnavailable) {
@@ -203,7 +204,9 @@ func (d *diagnoser) diagnoseReadiness() {
 		d.addMemberProblem(client.SeverityError, "epoch_closing", d.listNames(state.UnprovenHolders),
 			"The restore waits for you: only the backups of %s have links that retired keys can sign, and nothing proves them.",
 			"Name each of those members in restore_trusted if its backup is genuine, or else in restore_without, and restart.")
-	case state.IsSealed && health.HasQuorum && health.HasTime && len(state.AwaitedPeers) == 0:
+	case d.diagnoseLaterRecovery() && health.HasQuorum:
+	case health.HasQuorum && health.HasTime && d.diagnoseRestore():
+	case state.IsSealed && health.HasQuorum && health.HasTime:
 		summary := "The group is closing its epoch, and publishes wait."
 		if state.IsUpgrading {
 			summary = "The group is closing the epoch of an earlier release, and publishes wait."
@@ -226,22 +229,11 @@ func (d *diagnoser) diagnoseReadiness() {
 	case !health.HasTime:
 		d.addError("time_unavailable", "This node has no trusted time, so it refuses time requests and publishes.",
 			formatSentence(d.status.Time.Refusal))
-	case len(state.AwaitedPeers) > 0:
-		action := "Start each of those nodes. If one cannot return, name it in restore_without and restart: what only it has is then lost."
-		if !slices.ContainsFunc(state.AwaitedPeers, func(peer int) bool { return !d.state.peers[peer].Reachable }) {
-			action = "Those nodes run. " + gapAction
-		}
-		d.addMemberProblem(client.SeverityError, "awaiting_backups", d.listNames(state.AwaitedPeers),
-			"Too many members run on restored or empty disks, so this node waits for %s, whose disk may have later bulletins.", action)
 	case health.HasStorage && !health.Ready && !state.HasConflict:
 		d.addError("catching_up", "This node is catching up with the group.",
 			"Wait. If the delivered sequences do not grow, read the node's log.")
 	}
 }
-
-// gapAction is that for members between whose chains lie links that the one with the longer chain cannot supply.
-const gapAction = "Wait while the delivered sequences of the members that are behind grow. If they do not, no running member can supply " +
-	"the next bulletins, which are skipped or damaged in the newest backup: see \"A backup with a gap\" in operations.md."
 
 func (d *diagnoser) diagnoseCredentials() {
 	const restartNote = " The node applies the change at once, and would not start again without it."

@@ -3,6 +3,10 @@ package epoch
 import (
 	"maps"
 	"slices"
+	"time"
+
+	"github.com/hillcrest-clearing/quorate/evidence"
+	"github.com/hillcrest-clearing/quorate/internal/broadcast/chain"
 )
 
 // statusRecord accumulates what the statuses of one ballot have shown. A faulty member could otherwise fail
@@ -34,6 +38,15 @@ func (c *Closer) ListLossClaimants() []int { return c.diagnosis.lossClaimants }
 // MayAwaitOtherRelease reports whether a recovery without blockers lasts, and gives up a lock or a prepared closing.
 // The previous release insists on both.
 func (c *Closer) MayAwaitOtherRelease() bool { return c.diagnosis.awaitsOtherRelease }
+
+// GetEarliestRecovery returns 0, or the time that a recovery awaits because the last sequence floor was in the future.
+func (c *Closer) GetEarliestRecovery() evidence.Time {
+	isPostdated := c.isFloorPostdated || c.hasPostdatedLinks
+	if !isPostdated || !c.isRecovering() || !c.now.HasTime || !c.isNearLastFloor(evidence.ComputeSequenceLimit(c.now.Time.Earliest)) {
+		return 0
+	}
+	return evidence.Time(c.GetSequenceFloor()+chain.PostdatedSequenceCount) * evidence.Time(time.Microsecond)
+}
 
 // diagnoseRecovery evaluates the record of the last ballot, and starts the next.
 func (c *Closer) diagnoseRecovery(hasFloor bool) {

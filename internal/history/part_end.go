@@ -91,3 +91,15 @@ func (p *Part) listInnerGaps() []*Gap {
 	}
 	return nil
 }
+
+// CommitLostTail completes the chain of member in a closed part with a hole above height, of which no member supplies a link.
+// It does nothing if links up to height wait for a proof or for other senders. It has the requirements of DeliverLinks.
+func (p *Part) CommitLostTail(member int, height uint64) (isCommitted bool, _ error) {
+	if p.Store.SkipHoles(member, p.Store.GetHead(member).Height) != height {
+		return false, nil
+	} else if err := p.Store.CommitLostTail(member, p.GetRetainedHeads()[member]); err != nil {
+		return false, err
+	}
+	p.updateProgress()
+	return true, nil
+}

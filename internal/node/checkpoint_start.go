@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"errors"
 	"math"
 	"slices"
 	"time"
@@ -61,13 +62,14 @@ func (n *Node) recoverStore(ctx context.Context) (store.State, error) {
 		HistoryBytes:  min(n.settings.CatchUpLimit, math.MaxUint64/limitBytesPerBulletin) * limitBytesPerBulletin,
 	}
 	// A faulty peer can offer a checkpoint whose links a restore of the group has lost.
-	// ignoredPeers are the last f whose offer no peer could serve.
-	for ignoredPeers := []int(nil); ; {
+	// ignoredPeers are the last f whose offer no peer could serve. isDenied is true if the last attempt was denied, and no awaited
+	// peer was absent.
+	for ignoredPeers, isDenied := []int(nil), false; ; {
 		offer := n.checkpoints.surveyPeers(ctx, threshold, ignoredPeers)
 		switch {
 		case ctx.Err() != nil:
 			return state, ctx.Err()
-		case offer.Checkpoint == nil && offer.HasTimedOut && slices.ContainsFunc(ignoredPeers, n.network.IsReachable):
+		case offer.Checkpoint == nil && offer.HasTimedOut && !isDenied && slices.ContainsFunc(ignoredPeers, n.network.IsReachable):
 			// The fetch may have failed only because too few peers were there to prove its links.
 			ignoredPeers = nil
 			continue
@@ -78,7 +80,9 @@ func (n *Node) recoverStore(ctx context.Context) (store.State, error) {
 		for _, length := range offer.Checkpoint.Lengths {
 			point.Heights = append(point.Heights, length.Height)
 		}
-		if anchors, err := n.fetchAnchors(ctx, &point); err == nil {
+		hasAbsentPeer := slices.ContainsFunc(n.listAwaitedPeers(), func(peer int) bool { return !n.network.IsReachable(peer) })
+		anchors, err := n.fetchAnchors(ctx, &point)
+		if err == nil {
 			if state, err = point.StartStore(anchors); err != nil {
 				return state, err
 			}
@@ -86,7 +90,12 @@ func (n *Node) recoverStore(ctx context.Context) (store.State, error) {
 		} else if ctx.Err() != nil {
 			return state, err
 		}
+		unsupplied, isUnsupplied := errors.AsType[*store.UnsuppliedError](err)
+		isDenied = !hasAbsentPeer && isUnsupplied && len(unsupplied.DenyingPeers) > 0
 		if ignoredPeers = append(ignoredPeers, offer.Peer); len(ignoredPeers) > n.roster.GetFaultBound() {
+			if isDenied && !n.isGroupIntact() { // After a restore, honest peers have such offers too.
+				return n.adoptArchive(ctx, state)
+			}
 			ignoredPeers = ignoredPeers[1:]
 		}
 	}

@@ -8,6 +8,7 @@ import (
 	"github.com/hillcrest-clearing/quorate/internal/history"
 	"github.com/hillcrest-clearing/quorate/internal/nodeerror"
 	"github.com/hillcrest-clearing/quorate/internal/publish"
+	"github.com/hillcrest-clearing/quorate/internal/store"
 )
 
 // closedEpochs serializes the writes to the stores of closed epochs, and settles the requests that their publishers still have.
@@ -81,6 +82,19 @@ func (c *closedEpochs) deliverLinksLocked(part *history.Part, fetched []evidence
 		c.finishPublisher(part, stopped, err)
 	}
 	return len(added) > 0
+}
+
+// commitLostTail is that of part. The hole may have the requests that the publisher of part still has.
+func (c *closedEpochs) commitLostTail(part *history.Part, member int, height uint64) (isCommitted bool, err error) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if isCommitted, err = part.CommitLostTail(member, height); err != nil {
+		c.isRecovered[part] = false
+	}
+	if stopped := c.publishers[part.File.Roster.Epoch]; stopped != nil && isCommitted && part.HasOwnChain() {
+		c.finishPublisher(part, stopped, store.ErrDamaged)
+	}
+	return isCommitted, err
 }
 
 // finishPublisher ends the requests of stopped once their outcome is known, or once a failed write has hidden it.

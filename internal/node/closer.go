@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/hillcrest-clearing/quorate/evidence"
@@ -36,6 +37,8 @@ type closerDriver struct {
 	// workSignal starts the ticks.
 	workSignal chan struct{}
 	lossBounds *lossBoundFetcher
+	// recoveryWaits is nil, or has the closer's results of the last tick.
+	recoveryWaits atomic.Pointer[RestoreWaits]
 
 	// The engine's driver sends nothing while mutex is held, because wrapAnswer takes it.
 	mutex  sync.Mutex
@@ -73,7 +76,7 @@ func newCloserDriver(node *Node, part *history.Part) *closerDriver {
 	config.SkippedPeers, config.FindLinkBounds = node.listSkippedPeers(), d.lossBounds.findLinkBounds
 	config.ListMissingLinks = func(isBehind bool) ([]evidence.Loss, bool) {
 		isPending := node.repairs.RequestAdoption()
-		missing, isProvisional := reconfig.ListMissingLinks(node.history, isBehind)
+		missing, isProvisional := reconfig.ListMissingLinks(node.history, isBehind, !node.repairs.HasCheckedLinks())
 		return missing, isPending || isProvisional || node.repairs.RequestAdoption() // A read may have found damage meanwhile.
 	}
 	config.HasPostdatedLinks = func() bool { // A group needs the setting to run below its floor, also if no backup shows that.
@@ -270,6 +273,10 @@ func (d *closerDriver) runTick() (isStored bool) {
 		}
 		closer.SetRecoveryNeed(now, needsRecovery)
 		closer.Tick(now, chains)
+		d.recoveryWaits.Store(&RestoreWaits{
+			Blockers: closer.ListRecoveryBlockers(), MayAwaitOtherRelease: closer.MayAwaitOtherRelease(),
+			EarliestRecovery: closer.GetEarliestRecovery(),
+		})
 		d.node.logChangedMembers(&d.awaitedMembers, closer.ListAwaitedMembers(), "a faulty sender has signed conflicting ready entries: "+
 			"if the upgrade does not end, start these members, or name them in restore_without")
 		d.node.logChangedMembers(&d.recoveryBlockers, closer.ListRecoveryBlockers(), "members take no part in the recovery, still search "+

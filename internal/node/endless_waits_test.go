@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math"
 	"path/filepath"
@@ -13,6 +14,7 @@ import (
 
 	"github.com/hillcrest-clearing/quorate/evidence"
 	"github.com/hillcrest-clearing/quorate/internal/checkpoint"
+	"github.com/hillcrest-clearing/quorate/internal/store"
 	"github.com/hillcrest-clearing/quorate/internal/testkit/knownbug"
 	"github.com/hillcrest-clearing/quorate/internal/wait"
 	"github.com/hillcrest-clearing/quorate/internal/wire"
@@ -56,32 +58,62 @@ func TestRestoreEndsAlthoughAnOfferedCheckpointHasNoSupplier(t *testing.T) {
 			c.waitUntil("a fetch of the offered links", hasFetched.Load)
 		}
 	}
-	violation := c.checkProgress("a message of the engine, which starts after the last survey", hasStartedEngine.Load)
-	if violation == nil {
-		c.waitForRecovery(older, offerer, empty)
-	}
-	knownbug.ExpectFailure(t, "F458", violation)
+	c.waitUntil("a message of the engine, which starts after the last survey", hasStartedEngine.Load)
+	c.waitForRecovery(older, offerer, empty)
 }
 
 func TestNodeOnANewDiskCatchesUpWithoutTheLastLinkOfAClosedEpoch(t *testing.T) {
 	t.Parallel()
+	for _, catchUpLimit := range []uint64{math.MaxUint32, 1} {
+		t.Run(fmt.Sprint("catch_up_limit ", catchUpLimit), func(t *testing.T) {
+			t.Parallel()
+			c := newClosedCluster(t, "damaged")
+			for _, host := range c.hosts[:3] {
+				c.restoreDisk(host, len(c.links))
+				c.storeDamagedLinks(host, nil, "damaged")
+				c.startNode(host)
+			}
+			for _, host := range c.hosts[:3] {
+				c.waitUntil("that the peers have caught up", func() bool { return host.GetHealth().CaughtUp })
+			}
+			empty := c.hosts[3]
+			empty.settings.FetchesHistory, empty.settings.CatchUpLimit = true, catchUpLimit
+			c.startNode(empty)
+			c.waitUntil("that the node catches up", func() bool { return empty.GetHealth().CaughtUp })
+			c.requireRecords(empty, map[uint64]string{1: "first", 2: "second", 3: "third"})
+			if _, err := empty.history.GetRecord(0, 4); !errors.Is(err, store.ErrDamaged) {
+				t.Errorf("the read of the lost bulletin has the error %v, expected ErrDamaged", err)
+			}
+
+			c.hosts[0].stop()
+			c.restoreDisk(c.hosts[0], len(c.links))
+			c.startNode(c.hosts[0])
+			c.waitUntil("the repair from an intact copy", func() bool { return !empty.getStorageState().LacksHistory })
+			c.requireRecords(empty, map[uint64]string{4: "damaged"})
+		})
+	}
+}
+
+// Member 2 is down, and may have the only intact copy of the last link.
+func TestStatusNamesTheMemberThatKeepsANodeBelowAHole(t *testing.T) {
+	t.Parallel()
 	c := newClosedCluster(t, "damaged")
-	for _, host := range c.hosts[:3] {
+	for _, host := range c.hosts[:2] {
 		c.restoreDisk(host, len(c.links))
 		c.storeDamagedLinks(host, nil, "damaged")
 		c.startNode(host)
 	}
-	for _, host := range c.hosts[:3] {
-		c.waitUntil("that the peers have caught up", func() bool { return host.GetHealth().CaughtUp })
-	}
 	empty := c.hosts[3]
 	empty.settings.FetchesHistory, empty.settings.CatchUpLimit = true, math.MaxUint32
 	c.startNode(empty)
-	c.waitUntil("the first bulletin", func() bool {
-		_, err := empty.history.GetRecord(0, 1)
-		return err == nil
-	})
-	knownbug.ExpectFailure(t, "K311", c.checkProgress("that the node catches up", func() bool { return empty.GetHealth().CaughtUp }))
+	c.waitUntil("that the status names member 2", func() bool { return slices.Equal(empty.GetStatus().Blockers, []int{2}) })
+	if empty.GetHealth().CaughtUp {
+		t.Error("the node has caught up, expected that it waits for member 2")
+	}
+	empty.stop()
+	empty.settings.RestoreWithout = []string{c.Members[2].Name}
+	c.startNode(empty)
+	c.waitUntil("that the node catches up", func() bool { return empty.GetHealth().CaughtUp })
 }
 
 // Members 1 and 2 have kept their disks, so with member 0 a quorum runs and has every bulletin.

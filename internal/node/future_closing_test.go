@@ -69,6 +69,10 @@ func restoreBelowFloor(t *testing.T) *cluster {
 func TestRestoredGroupRecoversBelowAFloorInTheFuture(t *testing.T) {
 	t.Parallel()
 	c := restoreBelowFloor(t)
+	floor := time.Duration(c.hosts[0].roster.SequenceFloor) * time.Microsecond
+	c.waitUntil("that the status has the end of the wait", func() bool {
+		return c.hosts[0].GetStatus().EarliestRecovery == evidence.Time(floor+10*time.Minute)
+	})
 	hasRecovered := func() bool { return c.hosts[0].service.getAdopted().Roster.Epoch > 2 }
 	ctx, cancel := context.WithTimeout(t.Context(), 2*c.Limits.BlockLifetime)
 	defer cancel()

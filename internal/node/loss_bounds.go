@@ -27,6 +27,8 @@ type lossBoundFetcher struct {
 	requests map[epoch.LinkID][]int
 	// unprovenHolders are the peers of the requests that have last ended with errUnprovenBound.
 	unprovenHolders []int
+	// failedHolders are the peers of the request that has failed otherwise in the last round.
+	failedHolders []int
 
 	// proofEpochs belongs to runFetches. Its traces are apart from the backfiller's, since restore_trusted holds only for bounds.
 	proofEpochs map[*history.Part]*chainproof.Epoch
@@ -60,6 +62,12 @@ func (f *lossBoundFetcher) listUnprovenHolders() []int {
 	return f.unprovenHolders
 }
 
+func (f *lossBoundFetcher) listFailedHolders() []int {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	return f.failedHolders
+}
+
 // runFetches discards all requests after a failure, so that a faulty peer cannot accumulate them. Each ballot repeats the current ones.
 func (f *lossBoundFetcher) runFetches(ctx context.Context) {
 	f.proofEpochs = newProofEpochs(f.node.history.ListParts(), f.node.backfiller.sendProofQuery)
@@ -71,12 +79,12 @@ func (f *lossBoundFetcher) runFetches(ctx context.Context) {
 		f.mutex.Lock()
 		requests := maps.Clone(f.requests)
 		f.mutex.Unlock()
-		var unproven []int
+		var unproven, failed []int
 		for id, holders := range requests {
 			if err := f.fetchBounds(ctx, id, holders); errors.Is(err, errUnprovenBound) {
 				unproven = append(unproven, holders...)
 			} else if err != nil {
-				if ctx.Err() == nil {
+				if failed = holders; ctx.Err() == nil {
 					f.node.logChangedMembers(&loggedHolders, holders, "members claim links that they have not supplied yet: "+
 						"if the recovery does not end, name them in restore_without")
 				}
@@ -86,7 +94,7 @@ func (f *lossBoundFetcher) runFetches(ctx context.Context) {
 		unproven = slices.Compact(slices.Sorted(slices.Values(unproven)))
 		if len(requests) > 0 { // A signal can remain from requests that the previous round has served.
 			f.mutex.Lock()
-			f.unprovenHolders = unproven
+			f.unprovenHolders, f.failedHolders = unproven, failed
 			f.mutex.Unlock()
 		}
 		if unproven != nil && ctx.Err() == nil {

@@ -194,6 +194,10 @@ func (c closedStores) DeliverLinks(part *history.Part, fetched []evidence.Delive
 	return c.deliverLinks(part, fetched)
 }
 
+func (c closedStores) CommitLostTail(part *history.Part, member int, height uint64) (bool, error) {
+	return c.commitLostTail(part, member, height)
+}
+
 // possessionRequest is a peer's kindPossessionQuery.
 type possessionRequest struct {
 	repair.Query

@@ -47,6 +47,7 @@ type Status struct {
 	AwaitedPeers []int
 	// UnprovenHolders are the members that alone have links that retired keys can sign, while a recovery waits for the operator.
 	UnprovenHolders []int
+	RestoreWaits
 	// IsIdle is true if the node's key or protocol is not that of AdoptedEpoch, and IsSealed if it is closing that epoch.
 	IsIdle, IsSealed bool
 	AdoptedEpoch     uint64
@@ -89,7 +90,7 @@ func (n *Node) GetStatus() Status {
 		Storage: n.getStorageState(), Conflicts: *n.conflicts.conflicts.Load(), IsUpgrading: !n.roster.IsTwoPhase(),
 	}
 	status.Protocol, status.Staged = n.settings.GetGroupProtocol(), n.service.staged.GetState()
-	status.UnprovenHolders = n.closer.lossBounds.listUnprovenHolders()
+	status.UnprovenHolders, status.RestoreWaits = n.closer.lossBounds.listUnprovenHolders(), n.getRestoreWaits()
 	status.WriteFailures, status.Latency = n.service.writeFailures.ListFailures(), n.latency.BuildReport()
 	status.Senders, status.FormerSequences = make([]SenderStatus, n.roster.GetMemberCount()), map[string]uint64{}
 	for sender, sequence := range n.history.ListLastSequences() {

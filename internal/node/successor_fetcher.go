@@ -34,6 +34,8 @@ type successorFetcher struct {
 	hasFewAnswers atomic.Bool
 	// hasReportedRival limits fetchLaterRecovery to one warning.
 	hasReportedRival atomic.Bool
+	// hasLaterRecovery is indexed by peer. It is true if a quorum has signed that peer's recovery, and the node keeps its epoch.
+	hasLaterRecovery []atomic.Bool
 	rivals           reconfig.Rivals
 }
 
@@ -42,6 +44,7 @@ func newSuccessorFetcher(node *Node) *successorFetcher {
 	return &successorFetcher{
 		node: node, isFetching: make([]atomic.Bool, memberCount), requests: make(chan int, memberCount),
 		survey: newAddressSurvey(node.roster, node.self), confirmedSignal: make(chan struct{}),
+		hasLaterRecovery: make([]atomic.Bool, memberCount),
 	}
 }
 

@@ -39,7 +39,9 @@ func (f *successorFetcher) fetchLaterRecovery(ctx context.Context, peer int, add
 	if _, err := own.MergeEpochs(rival); err == nil || last.File.Roster.Epoch != own.Roster.Epoch {
 		return
 	}
-	if err := f.rivals.ConfirmRollback(ctx, last, rival, peerKey); err == nil {
+	err = f.rivals.ConfirmRollback(ctx, last, rival, peerKey)
+	f.hasLaterRecovery[peer].Store(err != nil && last.File.IsRolledBackBy(rival) && reconfig.CheckLastDeliveries(ctx, last, rival) == nil)
+	if err == nil {
 		service.rival.Store(rival)
 		wait.SendSignal(service.rollbackSignal)
 	} else if !f.hasReportedRival.Swap(true) {

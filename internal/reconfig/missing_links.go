@@ -10,11 +10,11 @@ import (
 )
 
 // ListMissingLinks is epoch.Config.ListMissingLinks. A member stays behind if no backup has the links above its heads.
-// During a rebuild the list would omit holes, so it has every link instead, and is provisional.
-func ListMissingLinks(stored *history.History, isBehind bool) (missing []evidence.Loss, isProvisional bool) {
+// During a rebuild, or if hasUnreadLinks, the list would omit holes, so it has every link instead, and is provisional.
+func ListMissingLinks(stored *history.History, isBehind, hasUnreadLinks bool) (missing []evidence.Loss, isProvisional bool) {
 	parts := stored.ListParts()
 	isRebuilding := func(part *history.Part) bool { return part.Store.IsRebuilding() }
-	isProvisional = slices.ContainsFunc(parts, isRebuilding)
+	isProvisional = hasUnreadLinks || slices.ContainsFunc(parts, isRebuilding)
 	missing = stored.ListMissingLinks()
 	if isProvisional = isProvisional || slices.ContainsFunc(parts, isRebuilding); isProvisional {
 		missing = nil

@@ -30,7 +30,7 @@ func (l *Loop) findUnsuppliedDamage(ctx context.Context, e *epoch) *[]store.Hole
 				lastHeight = min(lastHeight, e.GetRetainedHeads()[sender].Height)
 			}
 			if holders := offers.listPossibleHolders(sender, lastHeight); heights[sender] < lastHeight && holders != nil {
-				l.recordPossibleHolders(e, damage, holders)
+				l.recordPossibleHolders(e, offers, heights, map[int]uint64{sender: lastHeight})
 				return nil
 			} else if index+1 == len(holes) {
 				delete(unsupplied, sender)

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"log/slog"
-	"slices"
 	"testing"
 	"time"
 
@@ -59,12 +58,7 @@ func TestListOfLossesIsProvisionalWhileAPeerOffersOneOfItsLinks(t *testing.T) {
 		t.Error("the list is final while a peer offers height 5, expected a provisional one")
 	}
 	for _, height := range []uint64{5, unknownHeight} {
-		offeredHeight, current.stall = height, stalledList{}
-		for range 2 * stallSurveyCount {
-			isProvisional()
-		}
-		if names := current.stall.loggedNames; !slices.Equal(names, []string{"node-1"}) {
-			t.Errorf("the log names %v after offers of height %d, expected node-1", names, height)
-		}
+		offeredHeight, loop.blockers.waits = height, nil
+		requireBlockers(t, loop, func() { isProvisional() }, []int{1})
 	}
 }

@@ -159,7 +159,7 @@ func (l *Loop) fetchSkippedLinks(ctx context.Context, e *epoch) (hasAdvanced boo
 func (l *Loop) fetchLastLinks(ctx context.Context, e *epoch) (hasAdvanced bool, err error) {
 	if e == l.epochs[len(l.epochs)-1] || !e.NeedsLinks() || !l.HasEngine() {
 		return false, nil
-	} else if e.start == nil {
+	} else if e.start == nil && !e.lacksAnchor {
 		if e.start = l.Closed.FindStart(e.Part); e.start != nil {
 			e.search = history.NewAnchorSearch(e.start)
 		}
@@ -189,8 +189,29 @@ func (l *Loop) fetchLastLinks(ctx context.Context, e *epoch) (hasAdvanced bool, 
 			hasAdvanced = true
 		}
 	}
+	for _, sender := range l.listLostTails(heights, offers) {
+		isCommitted, commitError := l.Closed.CommitLostTail(e.Part, sender, heights[sender])
+		if err = errors.Join(err, commitError); isCommitted {
+			l.recordHole(e, store.Hole{Sender: sender, FirstHeight: heights[sender] + 1, LastHeight: e.GetRetainedHeads()[sender].Height})
+			hasAdvanced = true
+		}
+	}
 	e.isExhausted.Store(!hasAdvanced && !offers.isSearching)
 	return hasAdvanced, err
+}
+
+// listLostTails returns the senders of which every peer has denied all links above heights. It returns none while the member
+// has lost votes, since a recovery may then declare those links lost, or may be on another branch than its peers.
+func (l *Loop) listLostTails(heights []uint64, offers survey) (senders []int) {
+	if state := l.GetHealth(); l.HasLostVotes() || state.IsComparing || state.HasConflict {
+		return nil
+	}
+	for sender, height := range heights {
+		if height != store.SkipSender && !offers.isUnknown[sender] && offers.lowestHeights[sender] == noHeight {
+			senders = append(senders, sender)
+		}
+	}
+	return senders
 }
 
 // fetchStart is fetchLastLinks for an empty store that starts at the end of its epoch.
@@ -203,9 +224,16 @@ func (l *Loop) fetchStart(ctx context.Context, e *epoch) (hasAdvanced bool, err 
 	}
 	links, err := e.fetch(ctx, heights)
 	e.search.AddReply(links)
-	hasAdvanced = !slices.Equal(heights, e.search.ListHeights())
-	e.isExhausted.Store(!hasAdvanced && !l.surveyPeers(ctx, e, heights, l.Peers).isSearching)
-	return hasAdvanced, err
+	if !slices.Equal(heights, e.search.ListHeights()) {
+		e.isExhausted.Store(false)
+		return true, err
+	}
+	offers := l.surveyPeers(ctx, e, heights, l.Peers)
+	if e.lacksAnchor = l.listLostTails(heights, offers) != nil; e.lacksAnchor {
+		e.start, e.search = nil, nil
+	}
+	e.isExhausted.Store(!e.lacksAnchor && !offers.isSearching)
+	return e.lacksAnchor, err
 }
 
 // pollOpenEpoch moves a node that is not live across the holes above its heads. The engine fetches all other links of the epoch.

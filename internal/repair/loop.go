@@ -7,6 +7,7 @@ import (
 	"context"
 	"log/slog"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -68,19 +69,23 @@ type ClosedEpochs interface {
 	StartStore(point *history.StartPoint, anchors []evidence.Delivery) error
 	// DeliverLinks reports whether part has gained a link.
 	DeliverLinks(part *history.Part, fetched []evidence.Delivery) bool
+	// CommitLostTail is that of part. It returns its error.
+	CommitLostTail(part *history.Part, member int, height uint64) (isCommitted bool, _ error)
 }
 
 // Loop repairs the stores of one node.
 type Loop struct {
 	Config
-	epochs  []*epoch
-	denials *denialLog
+	epochs   []*epoch
+	denials  *denialLog
+	blockers blockerLog
 	// polledHeights is the open epoch's heads as of the last pollOpenEpoch.
 	polledHeights []uint64
 	// hasFoundHole is true if the open epoch has needed one since the node was last live.
 	hasFoundHole bool
 	// isAdoptionRequested is true from the first RequestAdoption on.
 	isAdoptionRequested atomic.Bool
+	hasCheckedLinks     atomic.Bool
 }
 
 // epoch is the state of the jobs for one part.
@@ -90,14 +95,12 @@ type epoch struct {
 	// start and search are nil unless the store waits for the links at which it starts.
 	start  *history.StartPoint
 	search *history.AnchorSearch
+	// lacksAnchor is true once no member has had a link at start. The store then takes every link.
+	lacksAnchor bool
 	// failureCount counts the failed repairs of damage. It selects each sender's next hole.
 	failureCount int
 	// needsSurvey is true if no peer may have the first links of the damage.
 	needsSurvey bool
-	// claimants is the last argument of logClaimants, which has had it claimCount times in a row.
-	claimants  []string
-	claimCount int
-	stall      stalledList
 	// isExhausted is true while the peers supply none of the last links that the closed part lacks.
 	isExhausted atomic.Bool
 	// unsuppliedDamage is the last result of findUnsuppliedDamage, or nil while archive_dir may have more links.
@@ -130,6 +133,9 @@ func NewLoop(roster *evidence.Roster, config Config) *Loop {
 // Run works until ctx ends. A fetch that no peer serves takes seconds, so a job that advances
 // continues for as long as the failures of the previous round have taken.
 func (l *Loop) Run(ctx context.Context) {
+	var check sync.WaitGroup
+	defer check.Wait()
+	check.Go(func() { l.checkStoredLinks(ctx) })
 	jobs := []*job{
 		{runStep: l.adoptRemainingFiles, interval: shortInterval, failure: "the recovery waits for the adoption of archive_dir"},
 		{runStep: l.pollImportedFiles, interval: longInterval},

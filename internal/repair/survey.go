@@ -118,37 +118,19 @@ func (l *Loop) surveyPeers(ctx context.Context, e *epoch, heights []uint64, peer
 		queries.Go(func() { answers[index] = l.AskPeer(ctx, peer, query) })
 	}
 	queries.Wait()
-	var claimants []string
 	for index, answer := range answers {
-		if result.addAnswer(peers[index], answer); claimsNextLink(answer, heights) {
-			claimants = append(claimants, l.epochs[len(l.epochs)-1].File.Roster.Members[peers[index]].Name)
-		}
+		result.addAnswer(peers[index], answer)
 	}
-	if len(peers) > 1 && claimants != nil {
-		l.logClaimants(e, claimants)
+	if slices.Equal(peers, l.Peers) {
+		nextHeights := map[int]uint64{}
+		for sender, height := range heights {
+			if height != store.SkipSender {
+				nextHeights[sender] = height + 1
+			}
+		}
+		l.recordPossibleHolders(e, result, heights, nextHeights)
 	}
 	return result
-}
-
-// claimsNextLink reports whether answer offers a link directly above one of heights, or cannot tell yet.
-func claimsNextLink(answer []byte, heights []uint64) bool {
-	reader := codec.NewReader(answer)
-	for sender, offered := range readHeights(reader, len(heights)) {
-		if heights[sender] != store.SkipSender && offered <= heights[sender]+1 {
-			return reader.Finish() == nil
-		}
-	}
-	return false
-}
-
-// logClaimants names the same members at their second claim in a row. The status names only the member whose head is awaited.
-func (l *Loop) logClaimants(e *epoch, claimants []string) {
-	if !slices.Equal(claimants, e.claimants) {
-		e.claimants, e.claimCount = claimants, 0
-	}
-	if e.claimCount++; e.claimCount == 2 {
-		l.Logger.Warn("members claim links that they have not supplied yet", "epoch", e.File.Roster.Epoch, "members", claimants)
-	}
 }
 
 // addAnswer takes a malformed answer as an absent one.

@@ -32,16 +32,3 @@ func TestHoleEndsBelowTheLowestOfferOfAllPeers(t *testing.T) {
 		}
 	}
 }
-
-func TestClaimIsAnOfferOfTheNextLinkOrASearch(t *testing.T) {
-	t.Parallel()
-	heights := []uint64{5, store.SkipSender}
-	for offered, expected := range map[uint64]bool{unknownHeight: true, 6: true, 7: false, noHeight: false} {
-		if actual := claimsNextLink(appendHeights(nil, []uint64{offered, noHeight}), heights); actual != expected {
-			t.Errorf("an offer of height %d is a claim: %t, expected %t", offered, actual, expected)
-		}
-	}
-	if claimsNextLink(nil, heights) {
-		t.Error("an absent answer is a claim, expected none")
-	}
-}
