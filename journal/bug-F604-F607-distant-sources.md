@@ -31,7 +31,7 @@ Each block requests its sample at once. Checkpoints are signed by a goroutine of
 **Cost.** A server 100 ms away gets 28 queries a second under load in place of 11, and up to four sockets and NTS sessions. So one that bans between those rates now bans (F556). Sources on the host get no further query.
 
 **Still open.** F605: while `f` members are down, one distant source sets the group's pace, and at 400 ms the relay changed 11 to 13 times in 15 s, since the other members do not know that cause.
-F606: a lost poll holds its member's votes for its timeout. `TestLostPollDelaysACallNoLongerThanALostQuery` is expected to fail.
+F606 is [since fixed](bug-F606-lost-queries.md).
 
 **The pairs of runs.** That of K2 held: freezes under wide sources and staggered repairs gave the same refusals as before the comparison of the counters. Faults of single counters were not tried.
 That of F556 holds for a node that knows only its server. It says nothing about the waits behind a query in flight, which were avoidable.

@@ -170,9 +170,6 @@ func openNode(service *Service, settings *config.Node) (_ *Node, err error) {
 
 func (n *Node) openTimekeeper(settings *config.Node) (*timekeeper.Keeper, error) {
 	sources := make([]timesource.Source, 1+timekeeper.OverlappingSourceCount)
-	if settings.GetSourceSettings().IsOnHost() {
-		sources = sources[:1]
-	}
 	for index := range sources {
 		var err error
 		if sources[index], err = timesource.Open(settings.GetSourceSettings(), n.counter); err != nil {

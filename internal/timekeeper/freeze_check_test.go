@@ -48,6 +48,8 @@ type machine struct {
 	sourceBudget ratelimit.Bucket
 	// lossCount is the number of further queries that are lost.
 	lossCount int
+	// isQueryLost, if not nil, decides on each query.
+	isQueryLost func() bool
 	// forgeTime, if not nil, gives both bounds of each time reply. Such a reply has no delay.
 	forgeTime func() evidence.Time
 }
@@ -96,7 +98,8 @@ func (m *machine) ReadSample(ctx context.Context) (clock.Sample, error) {
 			now = evidence.Time(counterValue)
 		}
 		now, delay, errorBound = now.Add(m.sourceOffset), m.sourceDelay, 100*time.Microsecond+m.addedError
-		if !m.sourceBudget.TryCharge(counterValue, m.sourceCost, 8*m.sourceCost) || m.lossCount > 0 {
+		isLost := m.lossCount > 0 || m.isQueryLost != nil && m.isQueryLost()
+		if !m.sourceBudget.TryCharge(counterValue, m.sourceCost, 8*m.sourceCost) || isLost {
 			delay, m.lossCount = time.Hour, max(0, m.lossCount-1)
 		}
 	})

@@ -123,6 +123,7 @@ func New(config Config) *Keeper {
 	}, keeper.timerDeadline)
 	keeper.checker.replies, keeper.checker.hasReplies = map[int]evidence.Interval{}, make(chan struct{}, 1)
 	keeper.requests.signal, keeper.requests.overlapSignal = make(chan struct{}, 1), make(chan struct{})
+	keeper.requests.pollClient.source, keeper.requests.cancelQueries = config.Source, map[uint64]context.CancelFunc{}
 	keeper.requests.newest.Store(&numberedSample{replaced: make(chan struct{})})
 	keeper.checker.sample = newPeerSample(config.Roster.GetMemberCount(), config.Self, config.Roster.GetFaultBound())
 	keeper.peerTimes.aheadAt = make([]time.Duration, config.Roster.GetMemberCount())

@@ -2,7 +2,7 @@ package timekeeper
 
 import (
 	"context"
-	"fmt"
+	"math/rand/v2"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"github.com/hillcrest-clearing/quorate/internal/clock"
-	"github.com/hillcrest-clearing/quorate/internal/testkit/knownbug"
 	"github.com/hillcrest-clearing/quorate/internal/testkit/testroster"
 	"github.com/hillcrest-clearing/quorate/internal/timesource"
 	"github.com/hillcrest-clearing/quorate/internal/wait"
@@ -136,17 +135,28 @@ func TestOverlappingQueriesCauseNoBackoff(t *testing.T) {
 
 // Depending on the phase, the lost query is a poll or on demand.
 func TestLostPollDelaysACallNoLongerThanALostQuery(t *testing.T) {
-	var violation error
 	for phase := time.Duration(0); phase < defaultPollInterval; phase += sampleTimeout {
 		synctest.Test(t, func(t *testing.T) {
 			member := startMachines(t, 4)[0]
 			member.updateState(func() { member.lossCount = 1 })
 			time.Sleep(phase + sampleTimeout)
-			startedAt := time.Now()
-			if member.keeper.QuerySource(); time.Since(startedAt) > sampleTimeout+sampleTimeoutStep {
-				violation = fmt.Errorf("QuerySource took %s, expected about %s", time.Since(startedAt), sampleTimeout)
+			member.expectSampleWithin(t, 2*sampleTimeoutStep)
+		})
+	}
+}
+
+// Each call must get a sample, and so no backoff may start.
+func TestRandomLossesDelayNoCallBeyondItsTimeout(t *testing.T) {
+	for _, roundTrip := range []time.Duration{time.Millisecond, 20 * time.Millisecond} {
+		synctest.Test(t, func(t *testing.T) {
+			member, random := startMachines(t, 4)[0], rand.New(rand.NewPCG(1, 1))
+			member.updateState(func() { member.sourceDelay = roundTrip })
+			time.Sleep(time.Second)
+			member.updateState(func() { member.isQueryLost = func() bool { return random.IntN(10) == 0 } })
+			for callCount := 0; callCount < 1000 && !t.Failed(); callCount++ {
+				member.expectSampleWithin(t, max(maxLossDelay, 7*roundTrip))
+				time.Sleep(3 * time.Millisecond)
 			}
 		})
 	}
-	knownbug.ExpectFailure(t, "F606", violation)
 }

@@ -29,11 +29,10 @@ func (k *Keeper) pollSource(ctx context.Context) {
 			k.runOptionalQuery(ctx, startedAt, queryNumber)
 			continue
 		}
-		sample, isStalled, err := k.querySource(ctx, timeout)
+		sample, elapsed, isStalled, err := k.querySource(ctx, timeout, queryNumber)
 		if ctx.Err() != nil {
 			return
 		}
-		elapsed := k.config.Counter.Read() - startedAt
 		if timeout = shortTimeout; err != nil || elapsed > shortTimeout/2 {
 			timeout = longTimeout
 		}
@@ -45,7 +44,7 @@ func (k *Keeper) pollSource(ctx context.Context) {
 		}
 		if !isStalled {
 			k.detectBan(err)
-			isFirstLoss := k.requests.lostPollCount == 1 && k.requests.isSourceResponsive.Load()
+			isFirstLoss := k.requests.lostPollCount == 1 && k.IsSourceResponsive(startedAt+elapsed)
 			if k.requests.isSourceResponsive.Store((err == nil || isFirstLoss) && !k.isRateLimited()); err == nil {
 				k.requests.pollDuration.Store(int64(max(elapsed, lastElapsed)))
 				lastElapsed = elapsed
@@ -62,7 +61,7 @@ func (k *Keeper) pollSource(ctx context.Context) {
 func (k *Keeper) runOptionalQuery(ctx context.Context, startedAt time.Duration, queryNumber uint64) {
 	k.requests.budget.Charge(startedAt, demandCost)
 	k.requests.hasQueriedSincePoll.Store(true)
-	sample, isStalled, err := k.querySource(ctx, max(sampleTimeout, 2*time.Duration(k.requests.pollDuration.Load())))
+	sample, _, isStalled, err := k.querySource(ctx, k.requests.getSampleTimeout(), queryNumber)
 	if errors.Is(err, timesource.ErrRateLimited) || errors.Is(err, timesource.ErrDenied) {
 		k.recordPoll(sample, err, startedAt, false)
 		k.detectBan(err)
@@ -113,20 +112,26 @@ func (k *Keeper) isRateLimited() bool {
 	return k.polls.getPeriod(k.config.Counter.Read()) > defaultInterval
 }
 
-// querySource reads one sample. isStalled is true if this process did not run at the middle or the end of timeout.
-func (k *Keeper) querySource(ctx context.Context, timeout time.Duration) (sample clock.Sample, isStalled bool, err error) {
+// querySource reads one sample, whose query took elapsed.
+// isStalled is true if this process did not run at the middle or the end of timeout.
+func (k *Keeper) querySource(
+	ctx context.Context, timeout time.Duration, queryNumber uint64,
+) (sample clock.Sample, elapsed time.Duration, isStalled bool, err error) {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	startedAt, timerFired := k.config.Counter.Read(), make(chan time.Duration, 1)
 	defer time.AfterFunc(timeout/2, func() { timerFired <- k.config.Counter.Read() }).Stop()
-	sample, err = k.config.Source.ReadSample(ctx)
+	sample, isReplaced, err := k.requests.readSample(ctx, &k.requests.pollClient, queryNumber)
 	endedAt := k.config.Counter.Read()
+	if elapsed = endedAt - startedAt; isReplaced {
+		elapsed = sample.EarliestAt - sample.LatestAt
+	}
 	firedAt := endedAt
 	select {
 	case firedAt = <-timerFired:
 	default:
 	}
-	return sample, max(firedAt-timeout/2, endedAt-timeout)-startedAt > timeout/4, err
+	return sample, elapsed, max(firedAt-timeout/2, endedAt-timeout)-startedAt > timeout/4, err
 }
 
 // recordPoll takes the result of the poll that began at startedAt, and schedules the next.

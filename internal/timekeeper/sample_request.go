@@ -24,13 +24,14 @@ const (
 	sampleTimeout, sampleTimeoutStep = 50 * time.Millisecond, 10 * time.Millisecond
 	// A node sends one query on demand for each demandCost, after a burst of demandBurst.
 	demandCost, demandBurst = time.Millisecond, 50 * time.Millisecond
-	// A lost query is repeated. But the server may drop queries above some rate, and the polls with them.
-	// So each loss adds lossCost to a debt, each answer subtracts 1, and a debt above maxLossDebt suspends the requests.
+	// A lost query is repeated. But the server may drop queries above some rate, and the polls with them. So a vote without
+	// a sample suspends the requests. Also each query that no later one answers adds lossCost to a debt,
+	// each answer subtracts 1, and a debt above maxLossDebt suspends them.
 	lossCost, maxLossDebt = 4, 8
 	// That backoff doubles within these bounds, until backoffResetCount queries have been answered after one.
 	minDemandBackoff, maxDemandBackoff, backoffResetCount = 250 * time.Millisecond, 64 * time.Second, 100
-	// A server may also ban a client above some rate. DENY, or banPollCount polls in a row that time out after
-	// a query on demand, suspend the requests until banHoldTime after the last of those.
+	// A server may also ban a client above some rate. DENY after a query on demand suspends the requests until a restart.
+	// banPollCount polls in a row that time out after one may be an outage, and do so until banHoldTime after the last of those.
 	banPollCount, banHoldTime = 3, time.Hour
 	// If that recurs within banRecurrenceTime after they have resumed, it was no outage, and they stay suspended.
 	banRecurrenceTime = time.Minute
@@ -47,11 +48,8 @@ type sampleRequests struct {
 	// queryCount is the number of queries that have begun, the last at about the counter value queryStartedAt.
 	queryCount     atomic.Uint64
 	queryStartedAt atomic.Int64
-	// overlapEndsAt is the counter value from which no query may overlap the last one of pollSource.
-	overlapEndsAt atomic.Int64
-	// newest is the result with the greatest number. It is written under resultMutex.
-	newest      atomic.Pointer[numberedSample]
-	resultMutex sync.Mutex
+	// newest is the result with the greatest number. It is written under mutex.
+	newest atomic.Pointer[numberedSample]
 	// isSourceResponsive is true if the last poll gave a sample or was the first to time out, and the server does not limit the rate.
 	isSourceResponsive atomic.Bool
 	// pollDuration is the greater of the last two polls that gave a sample. A freeze can shorten one.
@@ -61,13 +59,18 @@ type sampleRequests struct {
 	// hasQueriedSincePoll and lostPollCount start anew with each answered poll.
 	hasQueriedSincePoll atomic.Bool
 
+	mutex sync.Mutex
+	// cancelQueries is keyed by the number of a query in flight.
+	cancelQueries         map[uint64]context.CancelFunc
+	backoff               time.Duration
+	lossDebt, answerCount int
+
 	// Only pollSource uses the fields below.
+	pollClient    sourceClient
 	budget        ratelimit.Bucket
 	lostPollCount int
-	backoff       time.Duration
 	// banHold is the suspension for the last ban, or 0. It lasts until the counter value banHoldEndsAt.
 	banHold, banHoldEndsAt time.Duration
-	lossDebt, answerCount  int
 }
 
 // numberedSample is the result of the query with the number queryNumber, which starts at 1.
@@ -91,10 +94,6 @@ type sampleRequest struct {
 // startQuery returns the number of a query that begins at the counter value now, and answers all requests so far.
 func (r *sampleRequests) startQuery(now time.Duration) uint64 {
 	r.queryStartedAt.Store(int64(now))
-	// A rate limit may be the cause of a loss or an overdue answer. Overlapping queries would then cause a backoff.
-	if r.lossDebt == 0 && r.lostPollCount == 0 {
-		r.overlapEndsAt.Store(int64(now) + r.pollDuration.Load())
-	}
 	select {
 	case <-r.signal:
 	default:
@@ -104,8 +103,8 @@ func (r *sampleRequests) startQuery(now time.Duration) uint64 {
 
 // publishSample gives the waiting callers the result of a query, unless they have that of a later one.
 func (k *Keeper) publishSample(sample clock.Sample, err error, queryNumber uint64) {
-	k.requests.resultMutex.Lock()
-	defer k.requests.resultMutex.Unlock()
+	k.requests.mutex.Lock()
+	defer k.requests.mutex.Unlock()
 	previous, now := k.requests.newest.Load(), k.config.Counter.Read()
 	if previous.queryNumber > queryNumber {
 		return
@@ -118,10 +117,17 @@ func (k *Keeper) publishSample(sample clock.Sample, err error, queryNumber uint6
 	}
 	k.requests.newest.Store(result)
 	close(previous.replaced)
+	for earlierNumber, cancel := range k.requests.cancelQueries {
+		if earlierNumber < queryNumber && !result.isLost {
+			cancel()
+		}
+	}
 }
 
-// recordOutcome updates the backoff after a query on demand that has ended with err at the counter value now.
+// recordOutcome updates the backoff after a query on demand, or a wait for one, that has ended with err at the counter value now.
 func (r *sampleRequests) recordOutcome(err error, now time.Duration) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
 	if err == nil {
 		r.lossDebt = max(0, r.lossDebt-1)
 		if r.answerCount++; r.answerCount == backoffResetCount {
@@ -129,7 +135,8 @@ func (r *sampleRequests) recordOutcome(err error, now time.Duration) {
 		}
 		return
 	}
-	if r.lossDebt += lossCost; r.lossDebt > maxLossDebt || !errors.Is(err, context.DeadlineExceeded) {
+	isLoss := errors.Is(err, context.DeadlineExceeded)
+	if r.lossDebt += lossCost; (r.lossDebt > maxLossDebt || !isLoss) && int64(now) >= r.suspendedUntil.Load() {
 		// The burst that a rate limit allows after the backoff does not pay this debt.
 		r.backoff, r.lossDebt, r.answerCount = min(max(2*r.backoff, minDemandBackoff), maxDemandBackoff), 2*maxLossDebt, 0
 		r.suspendedUntil.Store(int64(now + r.backoff))
@@ -152,14 +159,14 @@ func (k *Keeper) detectBan(err error) {
 		return
 	}
 	now := k.config.Counter.Read()
-	if r.lostPollCount == banPollCount {
-		hasRecurred := r.banHold != 0 && now < r.banHoldEndsAt+banRecurrenceTime
-		if r.banHold = banHoldTime; hasRecurred {
+	if isDenied := errors.Is(err, timesource.ErrDenied); r.lostPollCount == banPollCount || isDenied && r.banHold == banHoldTime {
+		isCertain := isDenied || r.banHold != 0 && now < r.banHoldEndsAt+banRecurrenceTime
+		if r.banHold = banHoldTime; isCertain {
 			r.banHold = evidence.MaxCounter
 		}
 		k.config.Logger.Warn("time source has stopped answering after queries on demand, which are now suspended: "+
 			"if its server limits the rate, set time_poll_interval above its default",
-			"duration", banHoldTime, "until_restart", hasRecurred)
+			"duration", banHoldTime, "until_restart", isCertain)
 	}
 	r.banHoldEndsAt = now + r.banHold
 	r.suspendedUntil.Store(int64(r.banHoldEndsAt))
@@ -239,6 +246,12 @@ func (k *Keeper) waitForAnswer(request sampleRequest, timeout time.Duration) (*n
 	}
 }
 
+// getSampleTimeout returns how long a member with f > 0 waits for a sample. A key exchange of NTS takes four round trips.
+func (r *sampleRequests) getSampleTimeout() time.Duration {
+	const roundTripCount = 6
+	return max(sampleTimeout, roundTripCount*time.Duration(r.pollDuration.Load()))
+}
+
 // getMaxSampleWait returns the timeout of waitForAnswer for a caller that has no other way to reveal a freeze.
 func (k *Keeper) getMaxSampleWait() time.Duration { return checkTimeout + k.config.PollInterval }
 
@@ -247,7 +260,14 @@ func (k *Keeper) getMaxSampleWait() time.Duration { return checkTimeout + k.conf
 // The bound omits the result of computeExcessWidth.
 func (k *Keeper) QuerySource() (getLatest func(counterValue time.Duration) evidence.Time) {
 	if request, isRequested := k.requestSample(); isRequested {
-		if sample, err := k.waitForAnswer(request, k.getMaxSampleWait()); err == nil && !k.isOutvoted(sample) {
+		timeout, hasFaultBound := k.getMaxSampleWait(), k.config.Roster.GetFaultBound() > 0
+		if hasFaultBound {
+			timeout = min(timeout, k.requests.getSampleTimeout())
+		}
+		sample, err := k.waitForAnswer(request, timeout)
+		if now := k.config.Counter.Read(); errors.Is(err, errNoSample) && hasFaultBound && k.IsSourceResponsive(now) {
+			k.requests.recordOutcome(err, now)
+		} else if err == nil && !k.isOutvoted(sample) {
 			excess := k.computeExcessWidth(sample.Sample)
 			return func(counterValue time.Duration) evidence.Time {
 				return k.projectSample(sample.Sample, counterValue).Latest.Add(-excess)

@@ -1,6 +1,7 @@
 package timekeeper
 
 import (
+	"context"
 	"errors"
 	"sync"
 	"testing"
@@ -138,8 +139,9 @@ func TestQueriesOnDemandCauseNoSecondBan(t *testing.T) {
 				if banCount := member.runBanningServer(35*time.Second, startBan); banCount > 1 {
 					t.Errorf("%d bans, expected at most 1", banCount)
 				}
-				if !member.keeper.IsSourceResponsive(member.Read() + banHoldTime) {
-					t.Errorf("the queries are still suspended after %s, expected them to resume", banHoldTime)
+				// A silence may be an outage.
+				if isResumed := member.keeper.IsSourceResponsive(member.Read() + banHoldTime); isResumed != (name == "silent") {
+					t.Errorf("IsSourceResponsive is %t after %s, expected the opposite", isResumed, banHoldTime)
 				}
 			})
 		})
@@ -157,7 +159,9 @@ func TestBanThatRecursAtOnceEndsTheQueriesOnDemand(t *testing.T) {
 		for range 2 {
 			keeper.detectBan(nil)
 			keeper.requests.hasQueriedSincePoll.Store(true)
-			keeper.detectBan(timesource.ErrDenied)
+			for range banPollCount {
+				keeper.detectBan(context.DeadlineExceeded)
+			}
 			member.counterJump += banHoldTime + delay
 		}
 		if keeper.IsSourceResponsive(member.Read()) != isResumed {
