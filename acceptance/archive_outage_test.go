@@ -7,9 +7,7 @@ import (
 	"path/filepath"
 	"strconv"
 	"testing"
-	"time"
 
-	"github.com/hillcrest-clearing/quorate/internal/testkit/knownbug"
 	"github.com/hillcrest-clearing/quorate/internal/testkit/s3server"
 )
 
@@ -23,9 +21,9 @@ func restartWithoutBucket(t *testing.T, server *s3server.Server, n *node) {
 }
 
 // resumeSubscription runs the command until it has printed count records after the position in cursorPath.
-func resumeSubscription(t *testing.T, n *node, cursorPath string, count int, timeout time.Duration, flags ...string) error {
+func resumeSubscription(t *testing.T, n *node, cursorPath string, count int, flags ...string) error {
 	t.Helper()
-	ctx, cancel := context.WithTimeout(t.Context(), timeout)
+	ctx, cancel := context.WithTimeout(t.Context(), waitTimeout)
 	defer cancel()
 	arguments := n.addConnectionFlags("subscribe", "--allow-loss", "--cursor-file", cursorPath, "--count", strconv.Itoa(count))
 	if output, err := newCommand(ctx, t, append(arguments, flags...)...).CombinedOutput(); err != nil {
@@ -42,22 +40,22 @@ func TestFollowerResumesAPositionWhoseRecordsAreInAFailedBucket(t *testing.T) {
 	enableBucket(t, server, follower)
 	startNodes(t, follower)
 	records := publishLinks(t, "first", 1, c.nodes...)
-	requireNoError(t, resumeSubscription(t, c.nodes[0], cursorPath, len(records), waitTimeout))
+	requireNoError(t, resumeSubscription(t, c.nodes[0], cursorPath, len(records)))
 	follower.waitForRecords(t, records...)
 	waitUntil(t, "the bucket has a file", func() bool { return len(server.ListKeys(t, ".export")) > 0 })
 	waitUntilInBucket(t, follower)
 	restartWithoutBucket(t, server, follower)
 	checkProblem(t, follower.sendRequest(records[0].getPath(), ""), http.StatusServiceUnavailable, "storage_unavailable")
 	follower.waitForRecords(t, publishLinks(t, "second", 1, c.nodes[0])...)
-	requireNoError(t, resumeSubscription(t, follower, cursorPath, 1, waitTimeout))
+	requireNoError(t, resumeSubscription(t, follower, cursorPath, 1))
 }
 
 func TestVerifiedSubscriptionResumesAPositionWhoseRecordsAreInAFailedBucket(t *testing.T) {
 	t.Parallel()
 	server, c, records := startClusterWithBucket(t)
 	n, cursorPath := c.nodes[0], filepath.Join(t.TempDir(), "cursor")
-	requireNoError(t, resumeSubscription(t, n, cursorPath, len(records), waitTimeout, "--roster", c.rosterPath))
+	requireNoError(t, resumeSubscription(t, n, cursorPath, len(records), "--roster", c.rosterPath))
 	restartWithoutBucket(t, server, n)
 	n.waitForRecords(t, publishLinks(t, "second", 1, n)...)
-	knownbug.ExpectFailure(t, "F512", resumeSubscription(t, n, cursorPath, 1, 15*time.Second, "--roster", c.rosterPath))
+	requireNoError(t, resumeSubscription(t, n, cursorPath, 1, "--roster", c.rosterPath))
 }

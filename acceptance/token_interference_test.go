@@ -77,12 +77,10 @@ func TestFileWithAForbiddenTopicPublishesNothing(t *testing.T) {
 		encodeJSON(object{"topic": "qe.halt", "body": "x"})
 	exitCode, _, stderr := captureCommand(t, "publish", "--url", n.url, "--token-file", writeTemporaryFile(t, []byte(deskToken+"\n")),
 		"--retry-timeout", waitTimeout.String(), "--jsonl", writeTemporaryFile(t, []byte(lines)))
-	if exitCode == 0 || !strings.Contains(stderr, "qe.halt") {
-		t.Fatalf("publish has exit code %d and printed %q, expected a refusal of the topic", exitCode, stderr)
+	if exitCode != 3 || !strings.Contains(stderr, "qe.halt") || !strings.Contains(stderr, "line 10") {
+		t.Fatalf("publish has exit code %d and printed %q, expected a refusal of the topic in line 10", exitCode, stderr)
 	}
-	var violation error
 	if first := n.sendUntilAccepted(t, "/v1/bulletins/node-0/1", ""); first.status != http.StatusNotFound {
-		violation = fmt.Errorf("sequence 1 has status %d, expected 404: %s", first.status, stderr)
+		t.Errorf("sequence 1 has status %d, expected 404: %s", first.status, stderr)
 	}
-	knownbug.ExpectFailure(t, "F493", violation)
 }

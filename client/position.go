@@ -33,13 +33,33 @@ type Position struct {
 	// Checksums identifies the records that After names, by sender. A group that has lost one
 	// of them and reused its sequence refuses the position with CodePositionInvalid.
 	Checksums map[string]RecordChecksum `json:"checksums,omitempty"`
+	// Links is set by a verified subscription, by sender. It then resumes without a read of the records that After names.
+	Links map[string]LinkPosition `json:"links,omitempty"`
+}
+
+// LinkPosition identifies the last link that a verified subscription has passed. It counts only while Sequence, the sender's last one
+// up to that link, is that of Position.After.
+type LinkPosition struct {
+	Height   uint64          `json:"height"`
+	Sequence uint64          `json:"sequence"`
+	Digest   evidence.Digest `json:"digest"`
+}
+
+// setLink ignores link unless it ends at the sequence of sender in p.After.
+func (p *Position) setLink(sender string, link LinkPosition) {
+	if link.Height == 0 || link.Sequence != p.After[sender] {
+		return
+	} else if p.Links == nil {
+		p.Links = map[string]LinkPosition{}
+	}
+	p.Links[sender] = link
 }
 
 // IsZero reports whether p has neither a cursor nor sequences.
 func (p Position) IsZero() bool { return p.Cursor == "" && p.After == nil }
 
 func (p Position) clone() Position {
-	p.After, p.Checksums = maps.Clone(p.After), maps.Clone(p.Checksums)
+	p.After, p.Checksums, p.Links = maps.Clone(p.After), maps.Clone(p.Checksums), maps.Clone(p.Links)
 	return p
 }
 

@@ -7,6 +7,8 @@ import (
 	"math/rand/v2"
 	"net/http"
 	"time"
+
+	"github.com/hillcrest-clearing/quorate/internal/upstream"
 )
 
 const (
@@ -20,7 +22,8 @@ func isTransient(err error) bool {
 		return problem.Status == http.StatusTooManyRequests || problem.Status >= http.StatusInternalServerError
 	}
 	_, isUntrusted := errors.AsType[*tls.CertificateVerificationError](err)
-	return !isUntrusted && !errors.Is(err, http.ErrSchemeMismatch) && !errors.Is(err, errMalformedLine)
+	return !isUntrusted && !errors.Is(err, http.ErrSchemeMismatch) && !errors.Is(err, errMalformedLine) &&
+		!errors.Is(err, upstream.ErrUnprovenRollback)
 }
 
 // isForeign reports whether err is a response of something other than a node, such as a proxy.

@@ -1,7 +1,6 @@
 package client_test
 
 import (
-	"errors"
 	"net/http"
 	"net/http/httptest"
 	"net/http/httputil"
@@ -12,7 +11,6 @@ import (
 
 	"github.com/hillcrest-clearing/quorate/client"
 	"github.com/hillcrest-clearing/quorate/internal/config"
-	"github.com/hillcrest-clearing/quorate/internal/testkit/knownbug"
 	"github.com/hillcrest-clearing/quorate/internal/wait"
 )
 
@@ -33,11 +31,9 @@ func TestVerifiedSubscriptionStartsOnALinkThatIsSlowForTheRoster(t *testing.T) {
 	server := httptest.NewServer(proxy)
 	defer server.Close()
 	node := requireValue(client.New(client.Config{URL: server.URL, Token: os.Getenv("QUORATE_TOKEN")}))
-	subscription, err := node.Subscribe(t.Context(), client.SubscribeOptions{Roster: roster})
-	if err == nil {
-		subscription.Close()
-	} else if !errors.Is(err, os.ErrDeadlineExceeded) {
-		t.Fatal(err)
+	subscription := requireValue(node.Subscribe(t.Context(), client.SubscribeOptions{Roster: roster}))
+	defer subscription.Close()
+	for !requireValue(subscription.ReadEvent()).Live {
+		continue
 	}
-	knownbug.ExpectFailure(t, "F515", err)
 }

@@ -49,6 +49,9 @@ type Status struct {
 	Storage     StorageStatus  `json:"storage"`
 	// ReadTopics are the topic prefixes that the request's token may read. It is empty if the token may read all topics.
 	ReadTopics []string `json:"read_topics,omitempty"`
+	// PublishTopics and IDPrefix are the prefixes of the topics and ids that the token may publish. Each is empty without that limit.
+	PublishTopics []string `json:"publish_topics,omitempty"`
+	IDPrefix      string   `json:"id_prefix,omitempty"`
 }
 
 // Health is the state that decides how a node answers requests.

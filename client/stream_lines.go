@@ -29,7 +29,10 @@ type streamLine struct {
 	passed map[string]RecordChecksum
 	// lost has, by sender, the end of the last Gap that the stream has passed.
 	lost Sequences
-	err  error
+	// Only a verified feed sets these: link for the last record of a link, and passedLinks, by sender, for a progress line.
+	link        LinkPosition
+	passedLinks map[string]LinkPosition
+	err         error
 }
 
 // readStreamLines waits for one complete line, and also returns all that are buffered behind it.

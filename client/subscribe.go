@@ -280,6 +280,9 @@ func (s *Subscription) applyLine(line *streamLine) (event Event, isNew bool, err
 				position.setChecksum(sender, passed.Checksum)
 			}
 		}
+		for sender, link := range line.passedLinks {
+			position.setLink(sender, link)
+		}
 		return line.Event, true, nil
 	}
 	if position.After != nil {
@@ -292,6 +295,7 @@ func (s *Subscription) applyLine(line *streamLine) (event Event, isNew bool, err
 		}
 		position.After[record.Sender] = record.Sequence
 		position.setChecksum(record.Sender, ComputeChecksum(record))
+		position.setLink(record.Sender, line.link)
 	}
 	position.Cursor = line.Cursor
 	return Event{Record: record, Progress: Progress{Cursor: line.Cursor, Live: s.isLive}}, true, nil

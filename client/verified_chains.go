@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 
 	"github.com/hillcrest-clearing/quorate/evidence"
@@ -40,9 +41,10 @@ type epochChains struct {
 func newEpochChains(file *evidence.RosterFile, epoch uint64, records *recordBuilder, nodeCount int) *epochChains {
 	own := file.FindEpoch(epoch)
 	memberCount := own.Roster.GetMemberCount()
+	gaps := file.ListReaderGaps(slices.Collect(maps.Keys(records.position.After))...)
 	c := &epochChains{
 		roster: own.Roster, records: records, starts: own.ComputeStartSequences(), losses: file.ListLosses(epoch),
-		gaps:   slices.DeleteFunc(file.ListReaderGaps(), func(gap evidence.Gap) bool { return gap.Epoch != epoch }),
+		gaps:   slices.DeleteFunc(gaps, func(gap evidence.Gap) bool { return gap.Epoch != epoch }),
 		chains: make([]linkorder.ClosedChain, memberCount), held: linkorder.NewQueue(memberCount), checksumAttemptCount: nodeCount,
 	}
 	if successor := file.FindEpoch(epoch + 1); successor != nil {
@@ -89,11 +91,14 @@ func (c *epochChains) findStarts(ctx context.Context, node *upstream.Connection)
 		})
 		_, hasChecksum := c.records.findChecksum(member.Name)
 		needsRecord := after > c.starts[sender] && (hasChecksum || c.checksumAttemptCount > 0)
+		saved, hasSavedLink := c.findSavedLink(sender)
 		switch chain.Head, chain.Pending = (evidence.Head{}), nil; {
 		case chain.End.Height == 0:
 		case after > chain.End.LastSequence || after == chain.End.LastSequence && !needsRecord:
 			chain.Head.Position = chain.End
 		case after <= c.starts[sender]:
+		case hasSavedLink:
+			chain.Head.Position = saved
 		case lossIndex >= 0:
 			chain.Head.Height = c.losses[lossIndex].LastHeight
 		default:
@@ -112,6 +117,31 @@ func (c *epochChains) findStarts(ctx context.Context, node *upstream.Connection)
 				sequences[sender], c.roster.Members[sender].Name, height, chain.End.Height)
 		}
 		c.chains[sender].Head.Position = evidence.Position{Height: height - 1, LastSequence: sequences[sender]}
+	}
+	return err
+}
+
+// findSavedLink returns the position's link of sender, if it is the chain's end or may precede it. dropRefutedLinks checks the latter.
+func (c *epochChains) findSavedLink(sender int) (saved evidence.Position, isUsable bool) {
+	name, end := c.roster.Members[sender].Name, c.chains[sender].End
+	link := c.records.position.Links[name]
+	saved = evidence.Position{Height: link.Height, LastSequence: link.Sequence, Digest: link.Digest}
+	hasLoss := slices.ContainsFunc(c.losses, func(loss evidence.Loss) bool { return loss.Sender == name })
+	return saved, saved.Height > 0 && saved.Digest != evidence.Digest{} && saved.LastSequence == c.records.position.After[name] &&
+		!hasLoss && (saved.Height < end.Height || saved == end)
+}
+
+// dropRefutedLinks forgets each saved link that one of links contradicts. findStarts then compares that sender's checksum.
+func (c *epochChains) dropRefutedLinks(links []evidence.Delivery) (err error) {
+	for _, link := range links {
+		chain, name := &c.chains[link.Ready.Sender], c.roster.Members[link.Ready.Sender].Name
+		if link.Ready.Height != chain.Head.Height+1 || link.Ready.Predecessor == chain.Head.Digest {
+			continue
+		} else if saved, isUsable := c.findSavedLink(link.Ready.Sender); isUsable && saved == chain.Head.Position {
+			chain.Head = evidence.Head{}
+			delete(c.records.position.Links, name)
+			err = fmt.Errorf("the group has another link of %s at height %d than the position", name, saved.Height)
+		}
 	}
 	return err
 }
@@ -159,6 +189,8 @@ func (c *epochChains) fetchLinks(ctx context.Context, node *upstream.Connection)
 		links, err := node.FetchLinks(ctx, c.roster, heights)
 		if err != nil && !errors.Is(err, chainproof.ErrTraceUnfinished) { // A long trace takes several fetches, and is no failure.
 			return err
+		} else if refutation := c.dropRefutedLinks(links); refutation != nil {
+			return refutation
 		} else if err == nil && !c.holdLinks(links, heights) {
 			return fmt.Errorf("the node's links of epoch %d do not continue the chains that a quorum has signed", c.roster.Epoch)
 		}
@@ -213,8 +245,17 @@ func (c *epochChains) holdLinks(links []evidence.Delivery, heights []uint64) (ha
 	return hasGrown
 }
 
-// passLink first passes the gaps of the sender that precede link.
+// passLink saves only a link that has a record of the epoch at or below it, so that findStarts looks for it in that epoch alone.
 func (c *epochChains) passLink(link evidence.Delivery) error {
+	err := c.passBatch(link)
+	if sender, head := link.Ready.Sender, link.GetHead().Position; err == nil && head.LastSequence > c.starts[sender] {
+		c.records.addLink(c.roster.Members[sender].Name, head)
+	}
+	return err
+}
+
+// passBatch first passes the gaps of the sender that precede link.
+func (c *epochChains) passBatch(link evidence.Delivery) error {
 	batch := link.GetBatch()
 	if batch == nil {
 		return nil

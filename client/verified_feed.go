@@ -32,9 +32,8 @@ type attestedHeads struct {
 
 // verifiedFeed reads evidence like a follower, and keeps none. It uses one node at a time, for as long as that keeps it live.
 type verifiedFeed struct {
-	nodes *failover
-	// timeoutShifts doubles the timeout of each node that is too slow to complete one fetch in it.
-	timeoutShifts []int
+	nodes    *failover
+	timeouts *upstream.Timeouts
 	// file has the last epoch that a quorum has attested, or else the subscription's roster.
 	file     *evidence.RosterFile
 	attested attestedHeads
@@ -49,10 +48,17 @@ type verifiedFeed struct {
 
 func newVerifiedFeed(options *SubscribeOptions, nodes *failover) *verifiedFeed {
 	f := &verifiedFeed{
-		nodes: nodes, timeoutShifts: make([]int, len(nodes.nodes)), file: options.Roster.GetAdopted(), records: newRecordBuilder(*options),
+		nodes: nodes, timeouts: upstream.NewTimeouts(len(nodes.nodes)),
+		file: options.Roster.GetAdopted(), records: newRecordBuilder(*options),
 	}
 	f.tracer.GetRosterFile = func() *evidence.RosterFile { return f.file }
 	return f
+}
+
+// attestAtNode returns a feed of node alone, after its attestEpoch from the epochs of file.
+func attestAtNode(ctx context.Context, node *Client, file *evidence.RosterFile) (*verifiedFeed, error) {
+	feed := newVerifiedFeed(&SubscribeOptions{Roster: file}, new(newFailover(node, nil)))
+	return feed, feed.attestEpoch(ctx)
 }
 
 func (f *verifiedFeed) getConnection() *upstream.Connection {
@@ -78,6 +84,7 @@ func (f *verifiedFeed) run(ctx context.Context, position Position, batches chan<
 	f.nodes.recordSuccess()
 	for {
 		err := f.followNode(ctx)
+		f.timeouts.EndTurn(f.nodes.index)
 		if f.proof = (livenessProof{}); ctx.Err() != nil {
 			return
 		} else if err == nil {
@@ -85,8 +92,7 @@ func (f *verifiedFeed) run(ctx context.Context, position Position, batches chan<
 			f.sendProgress(ctx, nil)
 			continue
 		}
-		_, isInvalid := errors.AsType[invalidPositionError](err)
-		if err = f.nodes.recordFailure(err); isInvalid || f.nodes.hasFailed() {
+		if err = f.nodes.recordFailure(err); isInvalidPosition(err) || f.nodes.hasFailed() {
 			f.records.lines = append(f.records.lines, streamLine{err: err})
 			f.sendLines(ctx, nil)
 			return
@@ -109,39 +115,52 @@ func (f *verifiedFeed) sendProgress(ctx context.Context, retryCause error) {
 	f.sendLines(ctx, retryCause)
 }
 
-// fetchRoster returns f.file with the node's later epochs, or the node's epochs if they roll it back. Neither is attested.
-func (f *verifiedFeed) fetchRoster(ctx context.Context) (*evidence.RosterFile, error) {
-	ctx, cancel := f.limitRequest(ctx, 0)
+// runTransfer calls transfer with the timeout of the current node, which it doubles if that ends the call.
+func (f *verifiedFeed) runTransfer(ctx context.Context, transfer func(context.Context, *upstream.Connection) error) error {
+	limited, cancel := f.limitRequest(ctx, f.timeouts.GetShift(f.nodes.index))
 	defer cancel()
-	offered, err := f.getConnection().FetchRoster(ctx)
-	if err != nil || f.file.IsRolledBackBy(offered) {
-		return offered, err
+	err := transfer(limited, f.getConnection())
+	if limited.Err() != nil && ctx.Err() == nil { // An unfinished trace counts too, since each further fetch repeats its frame.
+		f.timeouts.DoubleTimeout(f.nodes.index)
 	}
-	return f.file.MergeEpochs(offered)
+	return err
 }
 
 // attestEpoch sets f.attested, and adopts the node's last epoch if a quorum runs it. An epoch that a restore has rolled back
-// verifies too, and can declare retained links lost.
+// verifies too, and can declare retained links lost. It downloads the epochs only if the node refuses to attest that of f.file.
 func (f *verifiedFeed) attestEpoch(ctx context.Context) error {
-	file, err := f.fetchRoster(ctx)
+	file := f.file
+	attested, err := f.fetchAttestation(ctx, file)
+	if err != nil && !errors.Is(err, os.ErrDeadlineExceeded) {
+		refusal := err
+		err = f.runTransfer(ctx, func(ctx context.Context, node *upstream.Connection) (err error) {
+			file, err = node.FetchEpochs(ctx)
+			return err
+		})
+		if err != nil || file.Roster.GetDigest() == f.file.Roster.GetDigest() {
+			return cmp.Or(err, refusal)
+		}
+		attested, err = f.fetchAttestation(ctx, file)
+	}
 	if err != nil {
 		return err
 	}
-	attested, err := f.fetchAttestation(ctx, file.Roster)
-	if err != nil {
-		return err
-	}
-	if f.attested = attested; file.Roster.GetDigest() != f.file.Roster.GetDigest() {
+	f.timeouts.RecordAttestation(f.nodes.index)
+	if f.attested = attested; file != f.file {
 		f.file, f.chains = file, nil
 	}
 	return nil
 }
 
-func (f *verifiedFeed) fetchAttestation(ctx context.Context, roster *evidence.Roster) (attestedHeads, error) {
+func (f *verifiedFeed) fetchAttestation(ctx context.Context, file *evidence.RosterFile) (attestedHeads, error) {
+	roster := file.Roster
 	attested := attestedHeads{proof: livenessProof{expiry: time.Now().Add(roster.ComputeMaxLag())}}
 	ctx, cancel := f.limitRequest(ctx, 0)
 	defer cancel()
 	signed, err := f.getConnection().FetchFreshAttestation(ctx, roster)
+	if err == nil && file != f.file {
+		err = upstream.CheckRollback(f.file, file, signed)
+	}
 	if err != nil {
 		return attested, err
 	}
@@ -184,25 +203,50 @@ func (f *verifiedFeed) checkPosition() error {
 	return nil
 }
 
-// followNode returns nil if the feed is not live after one turn. A faulty node can send a little of everything, so the nodes
-// take turns during a catch-up. A turn lasts as long as the longest timeout, or a node that stalls would have most of the time.
+// followNode returns nil if the feed is not live after one turn.
 func (f *verifiedFeed) followNode(ctx context.Context) error {
-	turnEnd := time.Now().Add(f.file.Roster.ComputeMaxLag() << slices.Max(f.timeoutShifts))
+	if err := f.catchUp(ctx); errors.Is(err, upstream.ErrOtherIsBack) {
+		return nil
+	} else if err != nil || !f.proof.isValid() {
+		return err
+	}
+	f.timeouts.RecordLive()
+	return f.streamLinks(ctx)
+}
+
+// catchUp runs until f.proof is valid, or for one turn. A faulty node can send a little of everything, so the nodes take turns.
+// A turn lasts as long as the longest timeout, or a node that stalls would have most of the time.
+func (f *verifiedFeed) catchUp(ctx context.Context) error {
+	file, index := f.file, f.nodes.index
+	turn, endTurn := context.WithCancelCause(ctx)
+	var watcher sync.WaitGroup
+	watcher.Go(func() {
+		if f.timeouts.WaitForReturn(turn, index, file.Roster.ComputeMaxLag(), func(ctx context.Context, other int) error {
+			_, err := attestAtNode(ctx, f.nodes.nodes[other], file)
+			return err
+		}) {
+			endTurn(upstream.ErrOtherIsBack)
+		}
+	})
+	defer watcher.Wait()
+	defer endTurn(nil)
+	var turnEnd time.Time
 	for !f.proof.isValid() {
-		if time.Now().After(turnEnd) {
+		if startTime := time.Now(); !turnEnd.IsZero() && startTime.After(turnEnd) {
 			return nil
-		} else if err := f.attestEpoch(ctx); err != nil {
+		} else if err := f.attestEpoch(turn); err != nil {
 			return err
 		} else if err := f.checkPosition(); err != nil {
 			return err
+		} else if turnEnd.IsZero() { // The attestation may have reset the timeouts.
+			turnEnd = startTime.Add(file.Roster.ComputeMaxLag() << slices.Max(f.timeouts.ListShifts()))
 		}
-		if isCovered, err := f.fetchAttestedLinks(ctx, turnEnd); !isCovered {
+		if isCovered, err := f.fetchAttestedLinks(ctx, turn, turnEnd); !isCovered {
 			return err
 		}
 		f.confirmCoverage(ctx, f.attested)
 	}
-	clear(f.timeoutShifts) // Otherwise a stalling node would delay each later failover by its longest timeout.
-	return f.streamLinks(ctx)
+	return nil
 }
 
 // confirmCoverage follows the lines of all links of attested.
@@ -213,7 +257,8 @@ func (f *verifiedFeed) confirmCoverage(ctx context.Context, attested attestedHea
 }
 
 // fetchAttestedLinks sends the lines of each epoch up to f.attested, in the order of their stamps. It stops after turnEnd.
-func (f *verifiedFeed) fetchAttestedLinks(ctx context.Context, turnEnd time.Time) (isCovered bool, _ error) {
+// turn ends only the fetches, since a line that is not sent is lost.
+func (f *verifiedFeed) fetchAttestedLinks(ctx, turn context.Context, turnEnd time.Time) (isCovered bool, _ error) {
 	if f.chains == nil {
 		f.chains = newEpochChains(f.file, 1, &f.records, len(f.nodes.nodes))
 	}
@@ -225,9 +270,14 @@ func (f *verifiedFeed) fetchAttestedLinks(ctx context.Context, turnEnd time.Time
 		}
 		f.chains.setEnds(ends)
 		for fetch := f.chains.findStarts; ; fetch = f.chains.fetchLinks {
-			if err := f.runFetch(ctx, fetch); err != nil {
+			err := f.runTransfer(turn, fetch)
+			if turn.Err() != nil && !isInvalidPosition(err) {
+				return false, context.Cause(turn)
+			} else if err != nil {
+				f.chains.checksumAttemptCount--
 				return false, err
-			} else if f.chains.isComplete() {
+			}
+			if f.chains.isComplete() {
 				break
 			} else if len(f.records.lines) > 0 {
 				f.sendLines(ctx, nil)
@@ -243,20 +293,6 @@ func (f *verifiedFeed) fetchAttestedLinks(ctx context.Context, turnEnd time.Time
 		f.chains.passGaps()
 		f.chains = newEpochChains(f.file, f.chains.roster.Epoch+1, &f.records, len(f.nodes.nodes))
 	}
-}
-
-func (f *verifiedFeed) runFetch(ctx context.Context, fetch func(context.Context, *upstream.Connection) error) error {
-	shift := &f.timeoutShifts[f.nodes.index]
-	ctx, cancel := f.limitRequest(ctx, *shift)
-	defer cancel()
-	err := fetch(ctx, f.getConnection())
-	if ctx.Err() != nil { // An unfinished trace counts too, since each further fetch repeats its frame.
-		*shift = min(*shift+1, upstream.MaxTimeoutShift)
-	}
-	if err != nil {
-		f.chains.checksumAttemptCount--
-	}
-	return err
 }
 
 // streamLinks sends the lines of links as they arrive, while f.proof is valid. So a node can change the order across
@@ -276,7 +312,7 @@ func (f *verifiedFeed) streamLinks(ctx context.Context) error {
 	})
 	tasks.Go(func() {
 		for wait.ForDuration(stream, roster.ComputeMaxLag()/attestationsPerLag) {
-			if attested, err := f.fetchAttestation(stream, roster); err != nil {
+			if attested, err := f.fetchAttestation(stream, f.file); err != nil {
 				end(err)
 			} else {
 				sendValue(stream, attestations, attested)

@@ -13,11 +13,13 @@ import (
 type recordBuilder struct {
 	// filter has Topic among its Topics.
 	filter SubscribeOptions
-	// position is after lines and passed. Its Checksums are those of the start.
+	// position is after lines and passed. Its Checksums and Links are those of the start.
 	position Position
 	lines    []streamLine
 	// passed has the last omitted record of each sender since the last progress line. That may be the one at the position of the start.
 	passed map[string]RecordChecksum
+	// passedLinks has each sender's last link since then, unless the line of a record has it.
+	passedLinks map[string]LinkPosition
 }
 
 func newRecordBuilder(filter SubscribeOptions) recordBuilder {
@@ -26,7 +28,7 @@ func newRecordBuilder(filter SubscribeOptions) recordBuilder {
 }
 
 func (b *recordBuilder) resetPosition(position Position) {
-	b.position, b.lines, b.passed = position, nil, map[string]RecordChecksum{}
+	b.position, b.lines, b.passed, b.passedLinks = position, nil, map[string]RecordChecksum{}, map[string]LinkPosition{}
 }
 
 func (b *recordBuilder) selectsSender(name string) bool {
@@ -73,6 +75,19 @@ func (b *recordBuilder) addBatch(roster *evidence.Roster, link *evidence.Link) (
 	return nil
 }
 
+// addLink follows the records of the link of sender that has head.
+func (b *recordBuilder) addLink(sender string, head evidence.Position) {
+	link := LinkPosition{Height: head.Height, Sequence: head.LastSequence, Digest: head.Digest}
+	if count := len(b.lines); count > 0 {
+		if last := &b.lines[count-1]; last.Record != nil && last.Record.Sender == sender && last.Record.Sequence == link.Sequence {
+			last.link = link
+			delete(b.passedLinks, sender)
+			return
+		}
+	}
+	b.passedLinks[sender] = link
+}
+
 // addGaps reports those of gaps that follow the position. No interval in them ends after end.
 func (b *recordBuilder) addGaps(end evidence.Time, gaps ...evidence.Gap) {
 	lost, hasNewGap := Sequences{}, false
@@ -97,5 +112,6 @@ func (b *recordBuilder) addGaps(end evidence.Time, gaps ...evidence.Gap) {
 }
 
 func (b *recordBuilder) addProgress() {
-	b.lines, b.passed = append(b.lines, streamLine{passed: b.passed}), map[string]RecordChecksum{}
+	b.lines = append(b.lines, streamLine{passed: b.passed, passedLinks: b.passedLinks})
+	b.passed, b.passedLinks = map[string]RecordChecksum{}, map[string]LinkPosition{}
 }

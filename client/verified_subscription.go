@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"maps"
 	"net/http"
+	"os"
 	"slices"
 	"time"
 
@@ -37,6 +38,11 @@ func (p livenessProof) isValid() bool { return p.getRemainingTime() > 0 }
 type invalidPositionError struct{ *Problem }
 
 func (e invalidPositionError) Unwrap() error { return e.Problem }
+
+func isInvalidPosition(err error) bool {
+	_, isInvalid := errors.AsType[invalidPositionError](err)
+	return isInvalid
+}
 
 func newInvalidPositionError(format string, arguments ...any) error {
 	return invalidPositionError{&Problem{Status: http.StatusGone, Code: CodePositionInvalid, Detail: fmt.Sprintf(format, arguments...)}}
@@ -74,10 +80,7 @@ func (s *Subscription) startVerifiedFeed() error {
 		maps.Copy(position.After, s.verified.listAttestedSequences())
 		return nil
 	}
-	err := s.nodes.tryEachNode(func(*Client) error {
-		_, err := s.verified.fetchRoster(s.ctx)
-		return err
-	})
+	err := s.verified.findNodeOfCluster(s.ctx)
 	if err != nil || !s.options.FromNow {
 		return err
 	}
@@ -92,11 +95,31 @@ func (s *Subscription) startVerifiedFeed() error {
 	return nil
 }
 
+// findNodeOfCluster selects a node that has a roster of the cluster. It needs no quorum. If a download times out, it tries attestEpoch
+// for as long as that doubles a timeout, which it does only for a node that answers.
+func (f *verifiedFeed) findNodeOfCluster(ctx context.Context) error {
+	err := f.nodes.tryEachNode(func(*Client) error {
+		ctx, cancel := f.limitRequest(ctx, 0)
+		defer cancel()
+		_, err := f.getConnection().FetchEpochs(ctx)
+		return err
+	})
+	for shifts := []int(nil); errors.Is(err, os.ErrDeadlineExceeded) && !slices.Equal(shifts, f.timeouts.ListShifts()); {
+		shifts = f.timeouts.ListShifts()
+		err = f.nodes.tryEachNode(func(*Client) error {
+			if err := f.attestEpoch(ctx); !HasCode(err, CodeNoQuorum) && !HasCode(err, CodeCatchingUp) {
+				return err
+			}
+			return nil
+		})
+	}
+	return err
+}
+
 // attestAtAnyNode is attestEpoch at all nodes at once. It selects the first node that succeeds, and returns false if none does.
 func (s *Subscription) attestAtAnyNode() bool {
 	feeds, failures := askAllNodes(s.ctx, &s.nodes, func(ctx context.Context, node *Client) (*verifiedFeed, error) {
-		feed := newVerifiedFeed(&s.options, new(newFailover(node, nil)))
-		return feed, feed.attestEpoch(ctx)
+		return attestAtNode(ctx, node, s.options.Roster)
 	})
 	index := slices.Index(failures, nil)
 	if index >= 0 {

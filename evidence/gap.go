@@ -67,9 +67,15 @@ func (f *RosterFile) ListGaps() []Gap {
 }
 
 // ListReaderGaps is ListGaps with a gap of each member that was removed before the last recovery, which may have undone its return.
-// That gap is at the end of the epoch before the recovery, until an epoch adds the member again.
-func (f *RosterFile) ListReaderGaps() []Gap {
+// That gap is at the end of the epoch before the recovery, until an epoch adds the member again. Each of namedSenders that no epoch
+// has gets one too, since the recovery may have undone its addition.
+func (f *RosterFile) ListReaderGaps(namedSenders ...string) []Gap {
 	gaps, usedSequences := f.collectGaps()
+	for _, sender := range namedSenders {
+		if _, isKnown := usedSequences[sender]; !isKnown {
+			usedSequences[sender] = 0
+		}
+	}
 	if recovery := f.GetAdopted().FindLastRecovery(); recovery != nil {
 		for sender, used := range usedSequences {
 			if sequences := (SequenceRange{First: used + 1, Last: recovery.Roster.SequenceFloor}); used < sequences.Last {

@@ -22,6 +22,9 @@ const maxLegalNameSize = 255
 
 var memberNamePattern = regexp.MustCompile(`^[a-z0-9][a-z0-9._-]{0,62}$`)
 
+// IsMemberName reports whether a roster can have a member with name.
+func IsMemberName(name string) bool { return memberNamePattern.MatchString(name) }
+
 // Member is one firm. Its index in Roster.Members identifies it in signed messages.
 type Member struct {
 	Name      string

@@ -17,5 +17,21 @@
 
 **Cost.** No message changes. Backdating ends once more than `n-q` honest members run this release.
 
-**Limits.** While no upstream keeps the follower live, a stalling one's turn still doubles. So the end of an outage of all honest upstreams is noticed late once, by about the length of
-that outage and at most 16 maximal lags. A follower that is more than 8 nodes from a member keeps trying an upstream that has never been live.
+**Limit.** A follower that is more than 8 nodes from a member keeps trying an upstream that has never been live.
+
+## The end of an outage was noticed up to 40 s late
+
+While no upstream kept the reader live, a stalling one's turn doubled, and nothing ended it when an honest one returned.
+
+**Fix.** `upstream.Timeouts` has the timeouts of followers and verified subscriptions. While one is doubled, the reader asks the upstreams that were down for an attestation after each maximal lag.
+One that supplies it ends the turn and resets the others' timeouts, once until the reader is live.
+
+| Option | Why not |
+| --- | --- |
+| Let each attestation end a long turn | A faulty upstream would keep a slow honest one from ever completing a fetch. |
+| Protect the next turn of an interrupted upstream | Two faulty ones would protect each other. |
+| Fetch from two upstreams at once | A follower has one writer. |
+
+**Limit.** An upstream that returns twice before the reader is live ends a turn only the first time.
+
+**Tests.** `TestReturnOfAnUpstreamEndsTheTurnOfAStallingOne` for both readers, and `TestUpstreamResetsTheTimeoutsOnceUntilTheReaderIsLive`.

@@ -21,12 +21,15 @@ Letting every slice expire would lift the bound on memory for a slow local disk 
 
 **Fix.** A follower asks its upstream, with the code that members use. The link must match the follower's index. Test: `TestFollowerResumesAPositionWhoseRecordsAreInAFailedBucket`.
 
-**Open: a verified subscription** still waits for the archive of its node, or takes another listed node. It fetches the link of each checksum from `/v1/evidence/links`.
+**A verified subscription** fetched the link of each checksum, and so waited for its node's archive. Its position now has `links`: the height and digest of each sender's last passed link.
+It resumes there if that is the attested head, or if the next proven link names it. Otherwise it compares the checksum as before.
 
-| Option | Why not yet |
+| Option | Why not |
 | --- | --- |
 | Skip the link if the sequence is the attested head's | A checksum is of the record, and the attested digest of the link, so an unmarked rollback would pass. |
-| Store the link's digest in the position | It changes the stored position, and helps no existing one. It is the next step. |
+| Put the digest into the checksum's object | A node's progress line sets that object, and could name any link. |
 | Let the node relay its peers' links | Every follower's replay would then load the peers, and no longer leave the node. |
 
-`TestVerifiedSubscriptionResumesAPositionWhoseRecordsAreInAFailedBucket` shows it.
+**Cost.** About 120 bytes for each sender in a cursor file, which 97a26c95 refuses as an unknown member. An earlier position, one inside a batch, or one of a sender with a declared loss in that epoch still needs the record.
+
+Tests: `TestVerifiedSubscriptionResumesAPositionWhoseRecordsAreInAFailedBucket`, `TestVerifiedFeedComparesTheChecksumIfItsSavedLinkIsRefuted`.

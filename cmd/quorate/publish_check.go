@@ -8,6 +8,7 @@ import (
 	"io"
 	"maps"
 	"math"
+	"net/http"
 	"os"
 	"slices"
 	"time"
@@ -16,6 +17,7 @@ import (
 
 	"github.com/hillcrest-clearing/quorate/client"
 	"github.com/hillcrest-clearing/quorate/evidence"
+	"github.com/hillcrest-clearing/quorate/internal/keyfile"
 )
 
 // memberLookupInterval spaces the attempts to learn whether a name is a member's.
@@ -86,8 +88,51 @@ func (p *publishCommand) validateLines(node *client.Client, input *os.File) (lin
 				input.Name(), numbers[sender], sender))
 		}
 	}
+	if lineCount > 1 { // The node refuses a single line whole.
+		if err := p.checkTokenLimits(node, input, offset); err != nil {
+			return 0, err
+		}
+	}
 	_, err = input.Seek(offset, io.SeekStart)
 	return lineCount, err
+}
+
+// checkTokenLimits reads input from offset again, if the token is limited to some topics or ids.
+func (p *publishCommand) checkTokenLimits(node *client.Client, input *os.File, offset int64) error {
+	rights, err := p.fetchTokenLimits(p.command.Context(), node)
+	if err != nil {
+		return p.classifyFailure(fmt.Errorf("get the limits of the token: %w", err))
+	} else if !rights.HasScope() {
+		return nil
+	} else if _, err := input.Seek(offset, io.SeekStart); err != nil {
+		return err
+	}
+	if p.id == p.generatedID {
+		p.id = rights.IDPrefix + p.generatedID
+	}
+	for line := range scanLines(input, p.id) {
+		if line.err != nil {
+			return newUsageError(line.err)
+		} else if err := cmp.Or(rights.CheckTopic(line.item.Topic), rights.CheckID(line.item.ID)); err != nil {
+			return p.classifyFailure(fmt.Errorf("%s line %d: the token %w", input.Name(), line.number, err))
+		}
+	}
+	return nil
+}
+
+// fetchTokenLimits retries for retryTimeout. It returns no limits if the status is refused, as by a proxy that passes only publishes.
+func (p *publishCommand) fetchTokenLimits(ctx context.Context, node *client.Client) (keyfile.Rights, error) {
+	for deadline := time.Now().Add(p.retryTimeout); ; time.Sleep(memberLookupInterval) {
+		status, err := node.GetStatus(ctx)
+		switch code := findRefusal(err).Status; {
+		case err == nil:
+			return keyfile.Rights{PublishTopics: status.PublishTopics, ReadTopics: status.ReadTopics, IDPrefix: status.IDPrefix}, nil
+		case code > 0 && code < http.StatusInternalServerError && code != http.StatusTooManyRequests:
+			return keyfile.Rights{}, nil
+		case !time.Now().Before(deadline):
+			return keyfile.Rights{}, err
+		}
+	}
 }
 
 // lookUpMember reports whether name is that of a current or former member. It retries for retryTimeout.

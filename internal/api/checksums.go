@@ -50,7 +50,8 @@ func (s *Server) newChecksumCheck(
 	}
 	check.omitted = map[int]uint64{}
 	filter, hasCursor := query.readSender(), readStartCursor(request, query) != ""
-	for sender, sequence := range query.readAfter() {
+	after, _ := query.readAfter()
+	for sender, sequence := range after {
 		isProven := hasCursor && !stream.MaySkip(sender) && pending[sender].Sequence != sequence
 		if sequence == 0 || filter != nil && sender != *filter || isProven {
 			continue

@@ -2,10 +2,11 @@ package api
 
 import (
 	"context"
-	"maps"
+	"slices"
 
 	"github.com/hillcrest-clearing/quorate/client"
 	"github.com/hillcrest-clearing/quorate/internal/history"
+	"github.com/hillcrest-clearing/quorate/internal/wait"
 )
 
 // listLostSequences returns the last sequence of each sender's last gap.
@@ -17,14 +18,23 @@ func listLostSequences(gaps []*history.Gap) client.Sequences {
 	return lost
 }
 
-// updateGaps sets writer.gaps to those that stream has passed. It returns false instead if a follower cannot confirm
-// a new loss, and the stream must not advance: the follower may have missed the rollback of the recovery that declared it.
+// updateGaps sets writer.gaps to those that stream has passed. It returns false instead if a follower cannot confirm a loss that is
+// new to the subscriber, and the stream must not advance: the follower may have missed the rollback of the recovery that declared it.
 func (s *Server) updateGaps(ctx context.Context, stream *history.Stream, writer *streamWriter) bool {
 	gaps, unissued := stream.ListPassedGaps()
-	if s.follower != nil && !maps.Equal(listLostSequences(gaps), listLostSequences(writer.gaps)) {
-		ctx, cancel := context.WithTimeout(ctx, positionCheckTimeout)
+	reported := listLostSequences(writer.gaps)
+	isNew := func(gap *history.Gap) bool { return gap.Last > reported[gap.Sender] && !stream.StartsAfterGap(gap) }
+	if s.follower != nil && slices.ContainsFunc(gaps, isNew) {
+		if writer.gapConfirmation == nil {
+			writer.gapConfirmation = s.startCompletion(ctx)
+		}
+		ctx, cancel := context.WithTimeout(ctx, progressInterval)
 		defer cancel()
-		if _, err := s.getCompleteThrough(ctx, true); err != nil {
+		err, hasEnded := wait.ForValue(ctx, writer.gapConfirmation)
+		if hasEnded {
+			writer.gapConfirmation = nil
+		}
+		if !hasEnded || err != nil {
 			return false
 		}
 		gaps, unissued = stream.ListPassedGaps()

@@ -164,17 +164,24 @@ func (p *parameters) findMember(parameterName, memberName string) int {
 	return index
 }
 
-// readAfter returns the sequences of the after parameter by sender index.
-func (p *parameters) readAfter() map[int]uint64 {
+// readAfter returns the sequences of the after parameter by sender index. undone has those of unknown senders up to the sequence
+// floor: a restore may have undone their addition, and a sender that this node has missed continues above the floor.
+func (p *parameters) readAfter() (after map[int]uint64, undone client.Sequences) {
 	sequences, err := client.ParseSequences(p.readText("after"))
 	if err != nil && p.err == nil {
 		p.err = newInvalidRequest("parameter after: %v", err)
 	}
-	after := make(map[int]uint64, len(sequences))
+	after, undone = make(map[int]uint64, len(sequences)), client.Sequences{}
+	floor := p.history.GetLastPart().File.GetSequenceFloor()
 	for sender, sequence := range sequences {
-		after[p.findMember("after", sender)] = sequence
+		_, isKnown := p.history.FindSender(sender)
+		if !isKnown && 0 < sequence && sequence <= floor && evidence.IsMemberName(sender) && len(undone) < evidence.MaxMemberCount {
+			undone[sender] = sequence
+		} else {
+			after[p.findMember("after", sender)] = sequence
+		}
 	}
-	return after
+	return after, undone
 }
 
 var allTime = evidence.Interval{Earliest: math.MinInt64, Latest: math.MaxInt64}

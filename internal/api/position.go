@@ -37,6 +37,18 @@ type positionCheck struct {
 	isConfirmed bool
 }
 
+// startCompletion runs WaitUntilComplete in the background, and returns the channel of its result.
+func (s *Server) startCompletion(ctx context.Context) chan error {
+	completion := make(chan error, 1)
+	go func() {
+		ctx, cancel := context.WithTimeout(ctx, defaultWaitTimeout)
+		defer cancel()
+		_, err := s.getSource().WaitUntilComplete(ctx)
+		completion <- err
+	}()
+	return completion
+}
+
 // confirmPosition waits for the peers only if mayWait is set, for at most positionCheckTimeout. ctx ends with the stream.
 func (c *positionCheck) confirmPosition(ctx context.Context, mayWait bool) error {
 	if _, _, _, isAhead := c.stream.FindUndeliveredSequence(); c.isConfirmed || !isAhead {
@@ -44,14 +56,7 @@ func (c *positionCheck) confirmPosition(ctx context.Context, mayWait bool) error
 		return nil
 	}
 	if c.completion == nil {
-		completion := make(chan error, 1)
-		c.completion = completion
-		go func() {
-			ctx, cancel := context.WithTimeout(ctx, defaultWaitTimeout)
-			defer cancel()
-			_, err := c.server.getSource().WaitUntilComplete(ctx)
-			completion <- err
-		}()
+		c.completion = c.server.startCompletion(ctx)
 	}
 	if len(c.completion) == 0 && !mayWait {
 		return nil

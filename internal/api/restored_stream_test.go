@@ -2,11 +2,12 @@ package api
 
 import (
 	"errors"
+	"fmt"
+	"strings"
 	"testing"
 
 	"github.com/hillcrest-clearing/quorate/client"
 	"github.com/hillcrest-clearing/quorate/evidence"
-	"github.com/hillcrest-clearing/quorate/internal/testkit/knownbug"
 	"github.com/hillcrest-clearing/quorate/internal/testkit/testroster"
 )
 
@@ -15,14 +16,28 @@ func TestPositionMayNameAMemberWhoseAdditionARestoreHasUndone(t *testing.T) {
 	f := newFixture(t)
 	first := testroster.Epoch{Group: f.group, File: f.group.NewRosterFile()}
 	f.enterEpoch(first.Recover(evidence.Recovery{SequenceFloor: evidence.ComputeSequenceLimit(startTime)}, f.heads, f.now))
+	floor, node := f.history.GetLastPart().File.GetSequenceFloor(), f.startServer().client
+	f.deliverTexts(0, "", "after the restore")
 	position := client.Position{After: client.Sequences{"elm": 1}}
-	subscription, err := f.startServer().client.Subscribe(t.Context(), client.SubscribeOptions{Position: position})
-	if err == nil {
-		subscription.Close()
-	} else if !client.HasCode(err, client.CodeInvalidRequest) {
-		t.Fatal(err)
+	subscription := requireValue(node.Subscribe(t.Context(), client.SubscribeOptions{Position: position}))(t)
+	defer subscription.Close()
+	var lost client.Sequences
+	for event := (client.Event{}); event.Record == nil; {
+		var err error
+		event, err = subscription.ReadEvent()
+		if loss, isLoss := errors.AsType[*client.LossError](err); isLoss {
+			lost = loss.Lost
+			subscription.AcceptLoss()
+		} else {
+			requireNoError(t, err)
+		}
 	}
-	knownbug.ExpectFailure(t, "F466", err)
+	expectEqual(t, "end of the reported loss of elm", lost["elm"], floor)
+	expectEqual(t, "position of elm", subscription.GetPosition().After["elm"], floor)
+
+	position.After["elm"] = floor + 1
+	_, err := node.Subscribe(t.Context(), client.SubscribeOptions{Position: position})
+	expectEqual(t, "a sequence above the floor is refused", client.HasCode(err, client.CodeInvalidRequest), true)
 }
 
 // testFollower makes a Server treat its backend as a follower.
@@ -30,20 +45,43 @@ type testFollower struct{ *testBackend }
 
 func (testFollower) ListUpstreams() []client.UpstreamStatus { return nil }
 
-func TestFollowerWithoutAQuorumStreamsPastAConfirmedGap(t *testing.T) {
-	t.Parallel()
+// startFollowerWithoutAQuorum returns the record after a gap, which the follower has streamed while it had a quorum.
+func startFollowerWithoutAQuorum(t *testing.T) (*fixture, testLine) {
+	t.Helper()
 	f, _ := newFixtureWithLostLinks(t, 0)
 	f.deliverTexts(0, "", "after the gap")
+	f.deliverTexts(0, "", "last")
 	f.config.GetBackend, f.config.Follower = nil, testFollower{f.testBackend}
-	for confirmed := f.startServer().openStream("from=start"); confirmed.readLine().Body != "after the gap"; {
-		continue
+	var line testLine
+	for confirmed := f.startServer().openStream("from=start"); line.Body != "after the gap"; {
+		line = confirmed.readLine()
 	}
 	f.updateState(func() { f.status.HasQuorum, f.status.Live = false, false })
-	stream, violation := f.openStream("from=start"), errors.New("5 lines of the stream lack the record after the gap")
-	for count := 0; count < 5 && violation != nil; count++ {
-		if stream.readLine().Body == "after the gap" {
-			violation = nil
+	return f, line
+}
+
+func TestFollowerWithoutAQuorumResumesAPositionAfterAGap(t *testing.T) {
+	t.Parallel()
+	f, passed := startFollowerWithoutAQuorum(t)
+	firstSequence := f.history.GetLastPart().Store.GetHead(0).LastSequence - 1
+	for _, query := range []string{"cursor=" + passed.Cursor, fmt.Sprint("sender=node-0&after=node-0:", firstSequence)} {
+		stream := f.openStream(query)
+		for count := 0; stream.readLine().Body != "last"; count++ {
+			if count == 5 {
+				t.Fatalf("5 lines of the stream with %s lack the next record", query)
+			}
 		}
 	}
-	knownbug.ExpectFailure(t, "F495", violation)
+}
+
+// The quorum may be missing because the group has restored other backups, which have the bulletins of the gap.
+func TestFollowerWithoutAQuorumReportsNoNewLoss(t *testing.T) {
+	t.Parallel()
+	f, _ := startFollowerWithoutAQuorum(t)
+	stream := f.openStream("after=node-0:1")
+	for range 4 {
+		if line := stream.readText(""); strings.Contains(line, `"lost"`) || !strings.Contains(line, `"progress"`) {
+			t.Fatalf("the line is %s, expected a progress line without a loss", line)
+		}
+	}
 }

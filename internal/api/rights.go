@@ -78,14 +78,10 @@ func (t *token) checkPublishable(contents []evidence.Content) error {
 		return problem
 	}
 	for index := range contents {
-		if content := &contents[index]; !t.PublishTopics.MatchText(content.Topic) {
-			return t.newRefusal("may publish only topics that start with one of %q, and topic is %q", t.PublishTopics, content.Topic)
-		} else if !t.ReadTopics.MatchText(content.Topic) {
-			// The result for a known id would confirm a guess of that record's content.
-			return t.newRefusal("may publish only topics that it may read, which start with one of %q, and topic is %q",
-				t.ReadTopics, content.Topic)
-		} else if content.ID != "" && !strings.HasPrefix(content.ID, t.IDPrefix) {
-			problem := t.newRefusal("may use only ids that start with %q, and id is %q", t.IDPrefix, content.ID)
+		if err := t.CheckTopic(contents[index].Topic); err != nil {
+			return t.newRefusal("%v", err)
+		} else if err := t.CheckID(contents[index].ID); err != nil {
+			problem := t.newRefusal("%v", err)
 			problem.IDPrefix = t.IDPrefix
 			return problem
 		}

@@ -91,7 +91,7 @@ func (s *Server) checkReadiness(health node.Health) error {
 
 func (s *Server) handleGetStatus(response http.ResponseWriter, request *http.Request, query *parameters) error {
 	status, _ := s.readStatus(request.Context())
-	status.ReadTopics = query.token.ReadTopics
+	status.ReadTopics, status.PublishTopics, status.IDPrefix = query.token.ReadTopics, query.token.PublishTopics, query.token.IDPrefix
 	streamJSON(response, status)
 	return nil
 }

@@ -133,14 +133,13 @@ func readStartCursor(request *http.Request, query *parameters) string {
 // openStream also returns the comparisons that the request's cursor has left pending.
 func (s *Server) openStream(request *http.Request, query *parameters) (*history.Stream, map[int]client.RecordChecksum, error) {
 	from := query.readChoice("from", "start", "now")
-	options := store.StreamOptions{
-		Filter:  query.readFilter(),
-		FromNow: from == "now", Cursor: query.readText("cursor"), After: query.readAfter(),
-	}
+	options := store.StreamOptions{Filter: query.readFilter(), FromNow: from == "now", Cursor: query.readText("cursor")}
+	var undone client.Sequences
+	options.After, undone = query.readAfter()
 	if query.err != nil {
 		return nil, nil, query.err
 	}
-	if from != "" && (options.Cursor != "" || len(options.After) > 0 || options.Range != nil) {
+	if from != "" && (options.Cursor != "" || len(options.After)+len(undone) > 0 || options.Range != nil) {
 		return nil, nil, newInvalidRequest("parameter from is %q, expected none together with cursor or after, or with from_time", from)
 	}
 	if err := s.checkCluster(query); err != nil {
@@ -158,6 +157,7 @@ func (s *Server) openStream(request *http.Request, query *parameters) (*history.
 	if err != nil {
 		return nil, nil, toStorageProblem(err)
 	}
+	stream.AddUndoneSenders(undone)
 	return stream, pending, nil
 }
 

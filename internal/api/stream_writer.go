@@ -37,6 +37,8 @@ type streamWriter struct {
 	lineFormat
 	// gaps are those that each progress line reports as lost, and unissued those that it reports as passed.
 	gaps, unissued []*history.Gap
+	// gapConfirmation is nil, or has the result of the confirmation that updateGaps has started.
+	gapConfirmation chan error
 	// err is the first write error. Later writes do nothing.
 	err error
 }

@@ -84,7 +84,7 @@ func (f *Follower) collectAttestation(nonce attestation.Nonce) (*attestation.Att
 	if err != nil {
 		return nil, err
 	}
-	f.attestedTime.Store(int64(signed.Earliest))
+	f.recordAttestation(current, signed)
 	f.freshness.updateState(&attested{Checkpoint: signed.Checkpoint, part: part, requestedAt: requestedAt, batchCount: len(signed.Batches)})
 	return signed, nil
 }

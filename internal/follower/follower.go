@@ -27,6 +27,7 @@ import (
 	"github.com/hillcrest-clearing/quorate/internal/store"
 	"github.com/hillcrest-clearing/quorate/internal/store/superblock"
 	"github.com/hillcrest-clearing/quorate/internal/textfile"
+	"github.com/hillcrest-clearing/quorate/internal/upstream"
 	"github.com/hillcrest-clearing/quorate/internal/wait"
 )
 
@@ -39,6 +40,7 @@ type Follower struct {
 	checkpoints atomic.Pointer[checkpointstore.Store]
 
 	upstreams []*upstreamState
+	timeouts  *upstream.Timeouts
 	// session is the latest one. It may have ended.
 	session      atomic.Pointer[session]
 	attestations attestation.Batcher
@@ -77,9 +79,10 @@ func Open(settings *config.Node, source counter.Counter, logger *slog.Logger) (*
 	f.tracer.ListStored = func(ctx context.Context, epoch uint64, sender int, height uint64) []evidence.Position {
 		return opened.ListParts()[epoch-1].ListTrustedLinks(ctx, sender, height)
 	}
-	for _, item := range settings.ListUpstreams() {
-		f.upstreams = append(f.upstreams, &upstreamState{Upstream: item})
+	for index, item := range settings.ListUpstreams() {
+		f.upstreams = append(f.upstreams, &upstreamState{Upstream: item, index: index})
 	}
+	f.timeouts = upstream.NewTimeouts(len(f.upstreams))
 	if f.enterEpoch(); settings.StandbyFor != "" {
 		// A later start with the member's key then rejoins like a node that has lost its disk.
 		if err := superblock.MarkLostVotes(disk.OS, settings.DataDirectory, f.GetRoster().Epoch); err != nil {
@@ -110,8 +113,11 @@ func (f *Follower) Close() (err error) {
 // confirmRollback returns nodeerror.ErrRolledBack if the group has given up the follower's epoch for that of rival. A faulty
 // upstream can keep a recovery that a later restore has rolled back, so a quorum must show that it runs that of rival now.
 func (f *Follower) confirmRollback(current *session, rival *evidence.RosterFile) error {
-	err := f.confirmEpoch(current, rival.Roster)
-	if err = cmp.Or(err, reconfig.CheckLastDeliveries(current.ctx, f.history.GetLastPart(), rival)); err != nil {
+	err := f.confirmEpoch(current, rival)
+	if err == nil && f.GetRosterFile().IsRolledBackBy(rival) { // Otherwise the attestation has shown that the epoch has no quorum.
+		err = reconfig.CheckLastDeliveries(current.ctx, f.history.GetLastPart(), rival)
+	}
+	if err != nil {
 		return fmt.Errorf("the upstream has a recovery without epoch %d: %w", f.GetRoster().Epoch, err)
 	}
 	f.rival = rival
@@ -137,7 +143,7 @@ func (f *Follower) adoptEpochs(current *session, offered *evidence.RosterFile) e
 	if err != nil || merged.Roster.Epoch == known.Roster.Epoch {
 		return err
 	}
-	for err := f.confirmEpoch(current, merged.Roster); err != nil; err = f.confirmEpoch(current, merged.Roster) {
+	for err := f.confirmEpoch(current, merged); err != nil; err = f.confirmEpoch(current, merged) {
 		if !wait.ForDuration(current.ctx, retryInterval) {
 			return err
 		}

@@ -11,6 +11,7 @@ import (
 	"github.com/hillcrest-clearing/quorate/internal/history"
 	"github.com/hillcrest-clearing/quorate/internal/linkorder"
 	"github.com/hillcrest-clearing/quorate/internal/store"
+	"github.com/hillcrest-clearing/quorate/internal/upstream"
 	"github.com/hillcrest-clearing/quorate/internal/wait"
 )
 
@@ -26,7 +27,7 @@ func (f *Follower) copyHistory(current *session) (err error) {
 		if err = f.recoverStores(); err == nil {
 			offered, err = current.FetchRoster(current.ctx)
 		}
-		if err == nil && f.GetRosterFile().IsRolledBackBy(offered) {
+		if err == nil && upstream.IsRival(f.GetRosterFile(), offered) {
 			return f.confirmRollback(current, offered)
 		} else if err == nil {
 			err = cmp.Or(f.adoptEpochs(current, offered), f.recoverStores())

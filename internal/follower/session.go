@@ -12,7 +12,9 @@ import (
 
 	"github.com/hillcrest-clearing/quorate/client"
 	"github.com/hillcrest-clearing/quorate/evidence"
+	"github.com/hillcrest-clearing/quorate/internal/attestation"
 	"github.com/hillcrest-clearing/quorate/internal/broadcast"
+	"github.com/hillcrest-clearing/quorate/internal/chainproof"
 	"github.com/hillcrest-clearing/quorate/internal/config"
 	"github.com/hillcrest-clearing/quorate/internal/upstream"
 	"github.com/hillcrest-clearing/quorate/internal/wait"
@@ -23,8 +25,8 @@ type upstreamState struct {
 	config.Upstream
 	// lastError is nil, or what has ended the last session, until another one makes the follower live.
 	lastError atomic.Pointer[string]
-	// timeoutShift doubles the timeout for an upstream that is too slow to complete one fetch in it. It belongs to runSessions.
-	timeoutShift int
+	// index is that in Follower.upstreams.
+	index int
 	// batchCount is that of its last covered attestation, or 0. It belongs to runSessions.
 	batchCount int
 }
@@ -41,27 +43,46 @@ type session struct {
 	end      context.CancelCauseFunc
 }
 
-// confirmEpoch returns nil if a quorum of roster is live in its epoch during the call.
-func (f *Follower) confirmEpoch(current *session, roster *evidence.Roster) error {
-	signed, err := current.FetchFreshAttestation(current.ctx, roster)
+// confirmEpoch returns nil if a quorum runs the last epoch of offered during the call, and that may replace the follower's.
+func (f *Follower) confirmEpoch(current *session, offered *evidence.RosterFile) error {
+	signed, err := current.FetchFreshAttestation(current.ctx, offered.Roster)
 	if err == nil {
-		f.attestedTime.Store(int64(signed.Earliest))
+		err = upstream.CheckRollback(f.GetRosterFile(), offered, signed)
+	}
+	if err == nil {
+		f.recordAttestation(current, signed)
 	}
 	return err
 }
 
-// requestTime updates the attested time if the group has left the follower's last epoch. A full disk cannot store the next one.
-func (f *Follower) requestTime(current *session) {
-	if f.freshness.isFresh(f.freshness.getState().latest) {
-		return
+func (f *Follower) recordAttestation(current *session, signed *attestation.Attestation) {
+	f.attestedTime.Store(int64(signed.Earliest))
+	f.timeouts.RecordAttestation(current.upstream.index)
+}
+
+// confirmLastEpoch is confirmEpoch for the follower's epochs, or else for the upstream's, which it does not store.
+func (f *Follower) confirmLastEpoch(current *session) error {
+	if f.confirmEpoch(current, f.GetRosterFile()) == nil {
+		return nil
 	}
-	offered, err := current.FetchRoster(current.ctx)
-	if err == nil && !f.GetRosterFile().IsRolledBackBy(offered) {
-		offered, err = f.GetRosterFile().MergeEpochs(offered)
+	offered, err := current.FetchEpochs(current.ctx)
+	if err != nil {
+		return err
 	}
-	if err == nil {
-		_ = f.confirmEpoch(current, offered.Roster) // watchSession ends a session without attestations.
+	return f.confirmEpoch(current, offered)
+}
+
+// probeUpstream is confirmLastEpoch at the upstream at index, beside the current session.
+func (f *Follower) probeUpstream(ctx context.Context, index int) error {
+	opened, err := openConnection(f.settings, f.upstreams[index].Upstream)
+	if err != nil {
+		return err
 	}
+	defer opened.transport.CloseIdleConnections()
+	opened.Tracer = &chainproof.Tracer{GetRosterFile: f.GetRosterFile}
+	ctx, cancel := context.WithTimeout(ctx, broadcast.ComputeMaxLag(f.GetRoster())<<f.timeouts.GetShift(index))
+	defer cancel()
+	return f.confirmLastEpoch(&session{connection: opened, upstream: f.upstreams[index], ctx: ctx})
 }
 
 // errStorage marks a failure that is not the upstream's.
@@ -85,7 +106,7 @@ func (f *Follower) runSessions(ctx context.Context) {
 		minDuration := time.After(4 * retryInterval)
 		for _, each := range f.upstreams {
 			err := f.runSession(ctx, each)
-			if ctx.Err() != nil || f.rival != nil {
+			if f.timeouts.EndTurn(each.index); ctx.Err() != nil || f.rival != nil {
 				return
 			}
 			if errors.Is(err, errStorage) {
@@ -116,9 +137,17 @@ func (f *Follower) runSession(ctx context.Context, target *upstreamState) error 
 	var refusal atomic.Pointer[error]
 	tasks.Go(func() { f.requestAttestations(ctx, &refusal) })
 	tasks.Go(func() { end(f.watchSession(current, &refusal)) })
+	tasks.Go(func() {
+		if f.timeouts.WaitForReturn(ctx, target.index, broadcast.ComputeMaxLag(f.GetRoster()), f.probeUpstream) {
+			end(upstream.ErrOtherIsBack)
+		}
+	})
 	// The session outlasts a failed write, since retention needs its time and its links to free a full disk.
 	for err = f.copyHistory(current); errors.Is(err, errStorage); err = f.copyHistory(current) {
-		if f.requestTime(current); !wait.ForDuration(ctx, 4*retryInterval) {
+		if !f.freshness.isFresh(f.freshness.getState().latest) {
+			_ = f.confirmLastEpoch(current) // The group may be in an epoch that the disk cannot store.
+		}
+		if !wait.ForDuration(ctx, 4*retryInterval) {
 			break
 		}
 	}
@@ -151,15 +180,13 @@ func (f *Follower) watchSession(current *session, refusal *atomic.Pointer[error]
 			}
 			lastAt, target.batchCount = state.covered.requestedAt, state.covered.batchCount
 			target.lastError.Store(nil)
-			for _, each := range f.upstreams {
-				each.timeoutShift = 0 // Otherwise a stalling upstream would delay each later failover by its longest timeout.
-			}
+			f.timeouts.RecordLive()
 			hasFewerBatches := func(other *upstreamState) bool { return other.batchCount < target.batchCount }
 			if target.batchCount > maxPreferredBatchCount && slices.ContainsFunc(f.upstreams, hasFewerBatches) {
 				return fmt.Errorf("the upstream's attestation has passed %d nodes, and another upstream may be nearer", target.batchCount)
 			}
 		}
-		remaining := lastAt + broadcast.ComputeMaxLag(f.GetRoster())<<target.timeoutShift - f.freshness.counter.Read()
+		remaining := lastAt + broadcast.ComputeMaxLag(f.GetRoster())<<f.timeouts.GetShift(target.index) - f.freshness.counter.Read()
 		if remaining <= 0 {
 			break
 		}
@@ -169,7 +196,7 @@ func (f *Follower) watchSession(current *session, refusal *atomic.Pointer[error]
 	}
 	// An upstream that has answered no request for an attestation is silent, and not slow.
 	if current.ctx.Err() == nil && current.HasTransfer() && refusal.Load() != nil {
-		target.timeoutShift = min(target.timeoutShift+1, upstream.MaxTimeoutShift)
+		f.timeouts.DoubleTimeout(target.index)
 	}
 	switch err := refusal.Load(); {
 	case f.hasStorageFailed.Load():

@@ -35,7 +35,8 @@ func startSession(t *testing.T, group *testroster.Group) (*Follower, *session) {
 		t.Fatal(err)
 	}
 	t.Cleanup(func() { _ = opened.Close() })
-	f := &Follower{logger: slog.New(slog.DiscardHandler), history: opened, upstreams: []*upstreamState{{}, {}}}
+	f := &Follower{logger: slog.New(slog.DiscardHandler), history: opened, upstreams: []*upstreamState{{}, {index: 1}}}
+	f.timeouts = upstream.NewTimeouts(len(f.upstreams))
 	f.freshness.counter, f.tracer.GetRosterFile = new(steppingCounter), f.GetRosterFile
 	ctx, end := context.WithCancelCause(t.Context())
 	current := &session{connection: &connection{}, upstream: f.upstreams[0], ctx: ctx, end: end}
@@ -55,9 +56,9 @@ func watchLiveSession(f *Follower, current *session, batchCount int) error {
 
 func TestLiveSessionResetsTheTimeoutsOfAllUpstreams(t *testing.T) {
 	f, current := startSession(t, testroster.NewGroup(4))
-	f.upstreams[1].timeoutShift = upstream.MaxTimeoutShift
-	if err := watchLiveSession(f, current, 1); f.upstreams[1].timeoutShift != 0 {
-		t.Errorf("after %v, timeoutShift is %d, expected 0", err, f.upstreams[1].timeoutShift)
+	f.timeouts.DoubleTimeout(1)
+	if err := watchLiveSession(f, current, 1); f.timeouts.GetShift(1) != 0 {
+		t.Errorf("after %v, the timeout's shift is %d, expected 0", err, f.timeouts.GetShift(1))
 	}
 }
 

@@ -20,6 +20,10 @@ type Stream struct {
 	later map[int]uint64
 	// startSequences has the sequences after which the subscriber has asked to start, by sender.
 	startSequences map[int]uint64
+	// startEpoch is that of the cursor at which the stream has started.
+	startEpoch uint64
+	// undoneGaps is the result of AddUndoneSenders. Their SenderIndex is -1.
+	undoneGaps []*Gap
 	// hasLeftGaps is set when the stream leaves a part with gaps, and reachedGap when VisitRecords stops at one.
 	hasLeftGaps bool
 	reachedGap  *Gap
@@ -46,6 +50,7 @@ func (h *History) NewStream(options store.StreamOptions) (*Stream, error) {
 		start.later[sender] = max(start.later[sender], sequence)
 	}
 	stream := &Stream{history: h, filter: options.Filter, startSequences: start.later, passedGapEnds: map[int]uint64{}}
+	stream.startEpoch = parts[start.index].File.Roster.Epoch
 	options = store.StreamOptions{FromNow: options.FromNow, Cursor: start.text}
 	if err := stream.openPart(parts[start.index], options, start.later); err != nil {
 		return nil, err

@@ -1,6 +1,11 @@
 package history
 
-import "github.com/hillcrest-clearing/quorate/internal/store"
+import (
+	"maps"
+	"slices"
+
+	"github.com/hillcrest-clearing/quorate/internal/store"
+)
 
 // HasNewGap reports whether the stream has reached a gap since the last ListPassedGaps. The caller must then report
 // the result of that method to the subscriber, before any further record or cursor.
@@ -32,7 +37,31 @@ func (s *Stream) ListPassedGaps() (losses, others []*Gap) {
 			others = append(others, gap)
 		}
 	}
+	for _, gap := range s.undoneGaps {
+		if s.hasPassedGap(gap) && gap.MayMatch(s.filter) {
+			losses = append(losses, gap)
+		}
+	}
 	return losses, others
+}
+
+// AddUndoneSenders takes the subscriber's last sequences of senders that no epoch has, since a recovery has undone their addition.
+// The stream reports the loss of their later bulletins with the other gaps of the last recovery.
+func (s *Stream) AddUndoneSenders(after map[string]uint64) {
+	if len(after) == 0 {
+		return
+	}
+	parts := s.history.ListParts()
+	for _, gap := range parts[len(parts)-1].File.ListReaderGaps(slices.Collect(maps.Keys(after))...) {
+		if sequence, isNamed := after[gap.Sender]; isNamed && gap.IsLossFor(false, sequence) {
+			s.undoneGaps = append(s.undoneGaps, &Gap{Gap: gap, SenderIndex: -1, part: parts[gap.Epoch-1]})
+		}
+	}
+}
+
+// StartsAfterGap reports whether the subscriber's position has passed gap, whose report then changes nothing for it.
+func (s *Stream) StartsAfterGap(gap *Gap) bool {
+	return gap.Epoch < s.startEpoch || gap.Last <= s.startSequences[gap.SenderIndex]
 }
 
 func (s *Stream) hasPassedGap(gap *Gap) bool {

@@ -40,6 +40,24 @@ func (p Prefixes) MatchText(text string) bool {
 	return len(p) == 0 || slices.ContainsFunc(p, func(prefix string) bool { return strings.HasPrefix(text, prefix) })
 }
 
+// CheckTopic returns why r may not publish topic, or nil.
+func (r *Rights) CheckTopic(topic string) error {
+	if !r.PublishTopics.MatchText(topic) {
+		return fmt.Errorf("may publish only topics that start with one of %q, and topic is %q", r.PublishTopics, topic)
+	} else if !r.ReadTopics.MatchText(topic) { // The result for a known id would confirm a guess of that record's content.
+		return fmt.Errorf("may publish only topics that it may read, which start with one of %q, and topic is %q", r.ReadTopics, topic)
+	}
+	return nil
+}
+
+// CheckID returns why r may not publish a bulletin with id, or nil.
+func (r *Rights) CheckID(id string) error {
+	if id != "" && !strings.HasPrefix(id, r.IDPrefix) {
+		return fmt.Errorf("may use only ids that start with %q, and id is %q", r.IDPrefix, id)
+	}
+	return nil
+}
+
 // HasScope reports whether r limits the topics or the ids.
 func (r *Rights) HasScope() bool {
 	return len(r.PublishTopics) > 0 || len(r.ReadTopics) > 0 || r.IDPrefix != ""

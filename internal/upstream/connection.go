@@ -24,9 +24,6 @@ import (
 // maxRunSize bounds a frame of links, unless a roster's window is larger. A frame is that long only for links that share one certificate.
 const maxRunSize = 64 << 20
 
-// MaxTimeoutShift bounds how often the timeout doubles for an upstream that is too slow to complete one fetch in it.
-const MaxTimeoutShift = 4
-
 // Connection makes the requests to one upstream, and verifies the responses. It is safe for concurrent use.
 type Connection struct {
 	// OpenResponse returns the body of a successful GET request, which the caller closes.
