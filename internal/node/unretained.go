@@ -27,19 +27,23 @@ func serveLaterRecovery(adopted *evidence.RosterFile, key evidence.PublicKey, se
 func (f *successorFetcher) fetchLaterRecovery(ctx context.Context, peer int, address string) {
 	service := f.node.service
 	own := service.getAdopted()
-	text, peerKey, err := f.node.network.FetchSuccessor(ctx, address, laterRecoveryFlag+own.GetSequenceFloor())
-	if err != nil || len(text) == 0 {
+	text, peerKey, _ := f.node.network.FetchSuccessor(ctx, address, laterRecoveryFlag+own.GetSequenceFloor())
+	if len(text) == 0 { // The answer may be incomplete. It only shows that the peer has a later recovery.
 		return
 	}
-	rival, err := own.ParseGroupFile(text)
-	if err != nil || rival.GetAdopted() != rival {
-		return
-	}
+	hasFailed := false
+	rival := reconfig.FetchRival(own, func(epoch uint64) []byte {
+		data, key, err := f.node.network.FetchSuccessor(ctx, address, epoch)
+		if hasFailed = hasFailed || err != nil || key != peerKey; hasFailed {
+			return nil
+		}
+		return data
+	})
 	last := f.node.history.GetLastPart()
-	if _, err := own.MergeEpochs(rival); err == nil || last.File.Roster.Epoch != own.Roster.Epoch {
+	if _, err := own.MergeEpochs(rival); hasFailed || err == nil || last.File.Roster.Epoch != own.Roster.Epoch {
 		return
 	}
-	err = f.rivals.ConfirmRollback(ctx, last, rival, peerKey)
+	err := f.rivals.ConfirmRollback(ctx, last, rival, peerKey)
 	f.hasLaterRecovery[peer].Store(err != nil && last.File.IsRolledBackBy(rival) && reconfig.CheckLastDeliveries(ctx, last, rival) == nil)
 	if err == nil {
 		service.rival.Store(rival)

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sort"
 	"sync"
 
 	"github.com/hillcrest-clearing/quorate/evidence"
@@ -15,6 +16,23 @@ type Rivals struct {
 	mutex sync.Mutex
 	// digests has, by node key, the last roster of that member's last rival.
 	digests map[evidence.PublicKey]evidence.Digest
+}
+
+// FetchRival returns the verified rosters of a peer, as far as fetchSuccessor supplies them. That returns the peer's adopted
+// successor of epoch, or nil. The epochs after the last common one are fetched singly, since all rosters can exceed one message.
+func FetchRival(own *evidence.RosterFile, fetchSuccessor func(epoch uint64) []byte) *evidence.RosterFile {
+	fetchNext := func(file *evidence.RosterFile) *evidence.RosterFile {
+		if successor, err := file.ParseSuccessor(fetchSuccessor(file.Roster.Epoch)); err == nil && successor.PreviousClosing != nil {
+			return successor
+		}
+		return nil
+	}
+	epochs := own.ListEpochs()
+	rival := epochs[sort.Search(len(epochs)-1, func(index int) bool { return fetchNext(epochs[index+1]) == nil })]
+	for next := rival; next != nil; next = fetchNext(rival) {
+		rival = next
+	}
+	return rival
 }
 
 // ConfirmRollback records that the node with peerKey has adopted rival. It returns nil if the node must
