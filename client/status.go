@@ -143,7 +143,7 @@ type SourceStatus struct {
 	Member string `json:"member"`
 	// Verdict is agrees, holdover, unknown, disagrees, suspect, unavailable, too_wide or bad_counter.
 	Verdict string `json:"verdict"`
-	// Faulty is true for each verdict but agrees and unknown.
+	// Faulty is true for each verdict but agrees, holdover and unknown.
 	Faulty bool `json:"faulty"`
 	// Offset is nil if the member has no recent reading.
 	Offset *Offset `json:"offset,omitzero"`
