@@ -2,7 +2,6 @@ package acceptance
 
 import (
 	"bufio"
-	"errors"
 	"fmt"
 	"io"
 	"net"
@@ -12,7 +11,6 @@ import (
 	"testing"
 
 	"github.com/hillcrest-clearing/quorate/evidence"
-	"github.com/hillcrest-clearing/quorate/internal/testkit/knownbug"
 )
 
 // publishAfterCall runs call between the arrival of the request and that of its body, and returns the status and the response's body.
@@ -48,21 +46,50 @@ func TestReadTokenBlocksNoPublish(t *testing.T) {
 	n.flags = append(n.flags, "--read-token-file", writeTemporaryFile(t, []byte(reader.token+"\n")))
 	startNodes(t, n)
 	waitUntilReady(t, n)
-	var violation error
-	attemptCount := 0
-	waitUntil(t, "a publish is accepted, or refused because of the outcome request", func() bool {
-		attemptCount++
-		id := fmt.Sprint("halt-", attemptCount)
-		var outcomeResponse response
-		status, text := publishAfterCall(t, n, encodeJSON(object{"id": id, "body": "halt"}), func() {
-			outcomeResponse = reader.sendRequest("/v1/outcome?id="+id, "")
-		})
-		if strings.Contains(text, "reported as dropped") {
-			violation = errors.New(text)
+	reader.sendUntilAccepted(t, "/v1/outcome?id=unused", "").requireState(t, "dropped")
+	status, text := publishAfterCall(t, n, encodeJSON(object{"id": "halt", "body": "halt"}), func() {
+		// The node refuses once the upload has outlasted its wait, since the upload may have the id.
+		if outcome := reader.sendRequest("/v1/outcome?id=halt", ""); !outcome.isRefusal() {
+			t.Errorf("the outcome during the upload is %s, expected a refusal", outcome.body)
 		}
-		return violation != nil || status == http.StatusCreated && !outcomeResponse.isRefusal()
 	})
-	knownbug.ExpectFailure(t, "F486", violation)
+	if strings.Contains(text, "reported as dropped") {
+		t.Fatalf("the publish has status %d: %s", status, text)
+	}
+	n.sendUntilAccepted(t, "/v1/bulletins", encodeJSON(object{"id": "halt", "body": "halt"}))
+	reader.sendUntilAccepted(t, "/v1/outcome?id=halt", "").requireState(t, "delivered")
+}
+
+func (r response) requireState(t *testing.T, state string) {
+	t.Helper()
+	if !strings.Contains(string(r.body), `"state":"`+state+`"`) {
+		t.Fatalf("the outcome has status %d and is %s, expected the state %s", r.status, r.body, state)
+	}
+}
+
+func TestRefusedPublishesAddNoSubmitLine(t *testing.T) {
+	t.Parallel()
+	n := initCluster(t, 1).nodes[0]
+	desk := &node{name: "desk", url: n.url, token: "token-of-the-equities-desk"}
+	requireNoError(t, os.WriteFile(n.getPath("api-token"), []byte(n.token+"\n"+desk.token+" name=equities\n"), 0o600))
+	startNodes(t, n)
+	waitUntilReady(t, n)
+	countLines := func() (count int) {
+		for _, path := range listMatches(t, n.getPath("data/audit/*.jsonl")) {
+			count += strings.Count(string(readFile(t, path)), `"event":"submit"`)
+		}
+		return count
+	}
+	desk.sendUntilAccepted(t, "/v1/bulletins", encodeJSON(object{"id": "halt", "body": "first"}))
+	acceptedCount := countLines()
+	for body, expected := range map[string]int{"first": http.StatusOK, "second": http.StatusConflict} {
+		if actual := desk.sendUntilAccepted(t, "/v1/bulletins", encodeJSON(object{"id": "halt", "body": body})); actual.status != expected {
+			t.Fatalf("the repetition with the body %s has status %d, expected %d", body, actual.status, expected)
+		}
+	}
+	if count := countLines(); acceptedCount == 0 || count != acceptedCount {
+		t.Errorf("the log has %d submit lines after the bulletin, and %d after a retry and a conflict", acceptedCount, count)
+	}
 }
 
 func TestFileWithAForbiddenTopicPublishesNothing(t *testing.T) {

@@ -161,6 +161,11 @@ func (b *testBackend) Publish(ctx context.Context, contents []evidence.Content, 
 	} else if stored != nil {
 		return nil, nodeerror.ErrIDConflict
 	}
+	if admit := publish.GetAdmission(ctx); admit != nil {
+		if err := admit(); err != nil {
+			return nil, err
+		}
+	}
 	results := make([]publish.Result, len(contents))
 	var timely []evidence.Content
 	for index, content := range contents {
@@ -195,7 +200,9 @@ func (b *testBackend) BeginPublish(ctx context.Context) (context.Context, func()
 	return ctx, func() {}
 }
 
-func (b *testBackend) IsPending(id string) (isPending bool, err error) {
+func (b *testBackend) WaitForArrivals(context.Context) error { return nil }
+
+func (b *testBackend) IsPending(id string, _ bool) (isPending bool, err error) {
 	b.updateState(func() { isPending, err = id == b.pendingID, b.unsettledError })
 	return isPending, err
 }

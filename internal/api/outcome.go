@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math"
 	"net/http"
+	"strings"
 
 	"github.com/hillcrest-clearing/quorate/client"
 	"github.com/hillcrest-clearing/quorate/evidence"
@@ -22,12 +23,21 @@ func (s *Server) handleGetOutcome(response http.ResponseWriter, request *http.Re
 	if query.err != nil {
 		return query.err
 	}
-	backend := s.getBackend()
+	return s.answerOutcome(response, request, query, outcome, fromTime, false)
+}
+
+// answerOutcome reports an id as dropped only if no request that is still being uploaded can deliver it. A token that may
+// publish the id has such a request refused. Any other waits for the uploads, and then asks again with hasAwaitedUploads.
+func (s *Server) answerOutcome(
+	response http.ResponseWriter, request *http.Request, query *parameters, outcome client.Outcome, fromTime evidence.Time,
+	hasAwaitedUploads bool,
+) error {
+	backend, ownsID := s.getBackend(), !query.token.isReadOnly && strings.HasPrefix(outcome.ID, query.token.IDPrefix)
 	self, isMember := s.history.FindSender(backend.GetRoster().Members[backend.GetSelf()].Name)
 	if !isMember {
 		return nodeerror.ErrIdle
 	}
-	isPending, unsettledError := backend.IsPending(outcome.ID)
+	isPending, unsettledError := backend.IsPending(outcome.ID, ownsID)
 	gaps := s.history.SelectGaps(store.Filter{Sender: &self, Range: &evidence.Interval{Earliest: fromTime, Latest: math.MaxInt64}})
 	filter := store.Filter{Sender: &self, ID: outcome.ID, SkipsUnfetched: true}
 	page, err := s.queryProvenRecord(request.Context(), filter)
@@ -64,10 +74,22 @@ func (s *Server) handleGetOutcome(response http.ResponseWriter, request *http.Re
 	case len(gaps) > 0:
 		return toStorageProblem(fmt.Errorf("%w, and one may have this id: set from_time (--from-time) to its first use, if that was later",
 			gaps[len(gaps)-1]))
+	case !ownsID && !hasAwaitedUploads:
+		if err := waitForUploads(request.Context(), backend); err != nil {
+			return err
+		}
+		return s.answerOutcome(response, request, query, outcome, fromTime, true)
 	default:
 		outcome.State = client.StateDropped
 	}
 	return writeOutcome(response, query.token, &outcome)
+}
+
+func waitForUploads(ctx context.Context, backend Backend) error {
+	timeslice.GetTask(ctx).ReleaseSlice()
+	ctx, cancel := context.WithTimeout(ctx, defaultWaitTimeout)
+	defer cancel()
+	return backend.WaitForArrivals(ctx)
 }
 
 func writeOutcome(response http.ResponseWriter, reader *token, outcome *client.Outcome) error {

@@ -219,10 +219,10 @@ func (s *Server) publishContents(
 	}
 	ctx, cancel := context.WithDeadline(publish.WithClient(ctx, &query.token.client), start.Add(timeout))
 	defer cancel()
-	if sender := query.token; sender.Name != "" {
-		if err := s.commitAuditEntry(ctx, sender, audit.NewSubmitEntry(decoded.contents)); err != nil {
-			return nil, err
-		}
+	if sender, auditContext := query.token, ctx; sender.Name != "" {
+		ctx = publish.WithAdmission(ctx, func() error {
+			return s.commitAuditEntry(auditContext, sender, audit.NewSubmitEntry(decoded.contents))
+		})
 	}
 	results, err := s.publishWithoutConflict(ctx, decoded)
 	if err != nil {

@@ -48,7 +48,8 @@ type Backend interface {
 	Source
 	BeginPublish(ctx context.Context) (_ context.Context, endPublish func())
 	Publish(ctx context.Context, contents []evidence.Content, notAfters ...evidence.Time) ([]publish.Result, error)
-	IsPending(id string) (bool, error)
+	IsPending(id string, refusesUndecoded bool) (bool, error)
+	WaitForArrivals(ctx context.Context) error
 	FindSkippedRecord(ctx context.Context, id string) (*evidence.Record, error)
 	IsOverloaded(client *publish.Client) bool
 	GetStatus() node.Status

@@ -77,7 +77,7 @@ func TestExpiredBulletinIsDroppedAndItsNeighborsKeepTheirOrder(t *testing.T) {
 	c.waitForTime(sender, soon)
 	// The node cannot know that no relay has linked the batch of halt.
 	for _, id := range []string{"halt", "third"} {
-		if isPending, _ := sender.IsPending(id); !isPending {
+		if isPending, _ := sender.IsPending(id, true); !isPending {
 			t.Errorf("%s is not pending, expected that it is", id)
 		}
 	}
@@ -131,7 +131,7 @@ func TestDeadlineHoldsAcrossAClosing(t *testing.T) {
 	notAfter := c.getTimeAfter(2 * time.Second)
 	requireDropped := c.startPublish(sender, []string{"first", "halt", "second"}, publish.NoDeadline, notAfter, c.getTimeAfter(time.Hour))
 	c.changeEpoch()
-	if isPending, _ := sender.service.GetNode().IsPending("second"); !isPending {
+	if isPending, _ := sender.service.GetNode().IsPending("second", true); !isPending {
 		t.Error("second is not pending in the next epoch, expected that it is")
 	}
 	c.waitForTime(sender, notAfter)

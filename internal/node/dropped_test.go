@@ -47,7 +47,7 @@ func TestNoEarlierAttemptIsDeliveredAfterADrop(t *testing.T) {
 		otherCtx, endOther := sender.BeginPublish(t.Context())
 		defer endOther()
 		c.waitUntil("a settled outcome", func() bool {
-			isPending, err := sender.IsPending("asked")
+			isPending, err := sender.IsPending("asked", true)
 			return !isPending && err == nil
 		})
 		c.startPublish(sender, []string{"expired"}, c.getTimeAfter(-time.Second))("expired")

@@ -30,7 +30,7 @@ func TestWipedNodeDoesNotCallTheRetryOfADeliveredIDPending(t *testing.T) {
 	process.SetCurrent(retried)
 	go func() { _, _ = process.Publish(t.Context(), buildContents("halt")) }()
 	c.waitUntil("the retry", func() bool { return process.CountCalls("halt") == 1 })
-	if isPending, err := retried.IsPending("halt"); isPending || !errors.Is(err, nodeerror.ErrCatchingUp) {
+	if isPending, err := retried.IsPending("halt", true); isPending || !errors.Is(err, nodeerror.ErrCatchingUp) {
 		t.Errorf("IsPending returns %t and %v, expected false and ErrCatchingUp", isPending, err)
 	}
 }

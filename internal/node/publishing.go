@@ -39,7 +39,14 @@ func (n *Node) BeginPublish(ctx context.Context) (_ context.Context, endPublish 
 }
 
 // IsPending is that of publish.Publisher.
-func (n *Node) IsPending(id string) (bool, error) { return n.publisher.IsPending(id) }
+func (n *Node) IsPending(id string, refusesUndecoded bool) (bool, error) {
+	return n.publisher.IsPending(id, refusesUndecoded)
+}
+
+// WaitForArrivals is that of publish.Process.
+func (n *Node) WaitForArrivals(ctx context.Context) error {
+	return n.service.publishing.WaitForArrivals(ctx)
+}
 
 // IsOverloaded reports whether Publish would now refuse any new content of client as an overload.
 func (n *Node) IsOverloaded(client *publish.Client) bool {

@@ -276,7 +276,7 @@ func TestStandbyStaysFencedInTheNextEpoch(t *testing.T) {
 		next := second.service.GetNode()
 		return next.roster.Epoch == 2 && next.GetHealth().Live && next.network.HasDuplicateKey()
 	})
-	_, err := second.service.GetNode().IsPending("halt")
+	_, err := second.service.GetNode().IsPending("halt", true)
 	requireError(t, err, nodeerror.ErrFenced)
 	first.droppedKind.Store(0)
 	c.publishBulletins(first, "halt")

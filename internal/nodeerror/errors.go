@@ -15,6 +15,7 @@ var (
 	ErrFenced             = fmt.Errorf("%w: it is a standby until the other process with this member's key ends", ErrCatchingUp)
 	ErrIdle               = NewCaused(ErrNoQuorum, "the roster of the current epoch lacks the node's key, or has another peer protocol")
 	ErrEpochClosing       = fmt.Errorf("%w: the group is changing its roster", ErrCatchingUp)
+	ErrUploadInProgress   = fmt.Errorf("%w: a request that may have this id is still being uploaded", ErrCatchingUp)
 	ErrUnsettled          = fmt.Errorf("%w: the group has yet to settle what the node sent earlier", ErrCatchingUp)
 	ErrSuperseded         = NewCaused(ErrCatchingUp, "a process with this member's key took over during this request: send it again")
 	ErrReportedDropped    = NewCaused(ErrCatchingUp, "an id was reported as dropped while this request was arriving: send it again")

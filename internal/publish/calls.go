@@ -5,6 +5,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/hillcrest-clearing/quorate/internal/nodeerror"
 	"github.com/hillcrest-clearing/quorate/internal/wait"
@@ -109,15 +110,35 @@ func (c *publishCalls) removeCall(call *publishCall, droppedIDs []string) {
 	close(call.done)
 }
 
-// tryMarkDropped reports whether no call has id. If so, no request that has arrived so far will be admitted with it.
-func (c *publishCalls) tryMarkDropped(id string) bool {
+// hasCall reports whether a call has id. If none has, refusesUndecoded keeps each request that has arrived so far from using id.
+func (c *publishCalls) hasCall(id string, refusesUndecoded bool) bool {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if len(c.queues[id]) > 0 {
-		return false
+	if len(c.queues[id]) == 0 && refusesUndecoded {
+		c.markDropped(c.lastArrival+1, id)
 	}
-	c.markDropped(c.lastArrival+1, id)
-	return true
+	return len(c.queues[id]) > 0
+}
+
+// WaitForArrivals returns nil once each request that has arrived so far has ended, or is known to IsPending.
+func (s *Process) WaitForArrivals(ctx context.Context) error {
+	const pollInterval = 2 * time.Millisecond
+	c := &s.calls
+	c.mutex.Lock()
+	arrivals := slices.Collect(maps.Keys(c.uncheckedArrivals))
+	c.mutex.Unlock()
+	isChecked := func(arrival uint64) bool {
+		c.mutex.Lock()
+		defer c.mutex.Unlock()
+		_, isUnchecked := c.uncheckedArrivals[arrival]
+		return !isUnchecked
+	}
+	for _, arrival := range arrivals {
+		if !wait.ForCondition(ctx, pollInterval, func() bool { return isChecked(arrival) }) {
+			return nodeerror.ErrUploadInProgress
+		}
+	}
+	return nil
 }
 
 // markDropped requires the mutex. It refuses the requests with one of ids whose arrivals are below arrival.

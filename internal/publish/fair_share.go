@@ -5,6 +5,7 @@ import (
 	"context"
 	"math"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/hillcrest-clearing/quorate/evidence"
@@ -33,6 +34,20 @@ var anonymousClient = new(Client)
 // WithClient returns a context whose calls of Publish belong to client.
 func WithClient(ctx context.Context, client *Client) context.Context {
 	return context.WithValue(ctx, clientKey{}, client)
+}
+
+type admissionKey struct{}
+
+// WithAdmission returns a context whose call of Publish runs admit, at most once, when it has a new bulletin
+// that the node would accept, and before it queues any. An error of admit refuses the call.
+func WithAdmission(ctx context.Context, admit func() error) context.Context {
+	return context.WithValue(ctx, admissionKey{}, sync.OnceValue(admit))
+}
+
+// GetAdmission returns the function of WithAdmission, or nil.
+func GetAdmission(ctx context.Context) func() error {
+	admit, _ := ctx.Value(admissionKey{}).(func() error)
+	return admit
 }
 
 func getClient(ctx context.Context) *Client {

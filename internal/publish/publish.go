@@ -141,26 +141,44 @@ func (p *Publisher) admitRequest(
 	if len(request.items) == 0 {
 		return nil
 	}
-	isConfirmed := state.HasQuorum && p.config.Member.ConfirmVoteTime(ctx) == nil
-	now, hasTime := p.config.Member.GetInterval()
-	switch {
-	case p.config.IsIdle:
-		return nodeerror.ErrIdle
-	case p.getState().HasStorageFailed:
-		return nodeerror.ErrStorageUnavailable
-	case !state.HasQuorum:
-		return nodeerror.ErrNoQuorum
-	case !hasTime || !isConfirmed:
-		return nodeerror.ErrTimeUnavailable
-	case state.IsFenced:
-		return nodeerror.ErrFenced
-	case !state.HasOpened || !hasEarlierIDs:
-		return nodeerror.ErrCatchingUp
-	case p.isSuperseded(request):
-		return nodeerror.ErrSuperseded
+	if admit := GetAdmission(ctx); admit != nil { // It can block, so the checks follow it too.
+		if _, err := p.checkAdmission(ctx, request, state, hasEarlierIDs); err != nil {
+			return err
+		} else if p.IsQueueFull(request.client) {
+			return nodeerror.ErrOverloaded
+		} else if err := admit(); err != nil {
+			return err
+		}
+	}
+	now, err := p.checkAdmission(ctx, request, state, hasEarlierIDs)
+	if err != nil {
+		return err
 	}
 	p.process.hasAdmittedRequest.Store(true)
 	request.admittedBy = now.Latest
 	request.encodeItems(contents, now.Earliest)
 	return p.enqueueRequest(request, state.Generation)
+}
+
+// checkAdmission returns the present time, or why the node takes no new bulletin of request.
+func (p *Publisher) checkAdmission(ctx context.Context, request *request, state State, hasEarlierIDs bool) (evidence.Interval, error) {
+	isConfirmed := state.HasQuorum && p.config.Member.ConfirmVoteTime(ctx) == nil
+	now, hasTime := p.config.Member.GetInterval()
+	switch {
+	case p.config.IsIdle:
+		return now, nodeerror.ErrIdle
+	case p.getState().HasStorageFailed:
+		return now, nodeerror.ErrStorageUnavailable
+	case !state.HasQuorum:
+		return now, nodeerror.ErrNoQuorum
+	case !hasTime || !isConfirmed:
+		return now, nodeerror.ErrTimeUnavailable
+	case state.IsFenced:
+		return now, nodeerror.ErrFenced
+	case !state.HasOpened || !hasEarlierIDs:
+		return now, nodeerror.ErrCatchingUp
+	case p.isSuperseded(request):
+		return now, nodeerror.ErrSuperseded
+	}
+	return now, nil
 }

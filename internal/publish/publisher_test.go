@@ -121,7 +121,7 @@ func TestDroppedIDsAreBoundedWhileARequestStalls(t *testing.T) {
 	ctx, endArrival := calls.beginArrival(t.Context())
 	defer endArrival()
 	for index := range 3 * maxDroppedIDCount {
-		if !calls.tryMarkDropped(strconv.Itoa(index)) || len(calls.droppedBefore) > maxDroppedIDCount {
+		if calls.hasCall(strconv.Itoa(index), true) || len(calls.droppedBefore) > maxDroppedIDCount {
 			t.Fatalf("%d ids are kept after %d, expected at most %d", len(calls.droppedBefore), index, maxDroppedIDCount)
 		}
 	}
