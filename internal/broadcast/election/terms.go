@@ -34,7 +34,7 @@ type terms struct {
 	statements []wire.Term
 	// winners are the lowest valid tickets known for current and for current+1. Either may be nil.
 	winners [2]*wire.Ticket
-	// excluded is the relay of the previous term, which cannot win the current one.
+	// excluded is the relay of the previous term, which cannot win the current one. After a missed term it is local.NoMember.
 	excluded int
 	// hasForged is indexed by member. It is true from an invalid ticket until the next term.
 	hasForged []bool
@@ -150,7 +150,7 @@ func (t *terms) handleCertificate(certificate *wire.TermCertificate) {
 	t.drawTicket(certificate.Term)
 	t.excluded = getOwner(t.winners[0])
 	if t.winners = [2]*wire.Ticket{t.winners[1]}; certificate.Term != t.current+1 {
-		t.winners[0] = nil
+		t.winners[0], t.excluded = nil, local.NoMember
 	}
 	t.current, t.certificate, t.startedAt, t.requested, t.complainsUntil = certificate.Term, certificate, t.member.Now.Counter, 0, 0
 	clear(t.hasForged)
@@ -250,7 +250,8 @@ func (t *terms) considerTicket(from int) {
 		t.hasForged[from] || t.isExposed(statement.Ticket.Member) || statement.Number == 0 {
 		return
 	}
-	if statement.Ticket.Member == [...]int{t.excluded, getOwner(t.winners[0])}[offset] {
+	previousRelay := [...]int{t.excluded, getOwner(t.winners[0])}[offset]
+	if statement.Ticket.Member == previousRelay && (offset > 0 || !t.hasHonestFollower(previousRelay)) {
 		return
 	}
 	if from == t.member.Self || t.lottery.VerifyTicket(statement.Number, statement.Ticket) {
@@ -258,4 +259,15 @@ func (t *terms) considerTicket(from int) {
 	} else {
 		t.hasForged[from] = true
 	}
+}
+
+// hasHonestFollower reports whether more than f members name relay for the current term. Members can differ in the previous term's relay.
+func (t *terms) hasHonestFollower(relay int) bool {
+	followerCount := 0
+	for _, statement := range t.statements {
+		if statement.Number == t.current && getOwner(statement.Ticket) == relay {
+			followerCount++
+		}
+	}
+	return followerCount > t.member.Roster.GetFaultBound()
 }

@@ -216,3 +216,23 @@ func TestMemberLeavesAnExposedWinnerWhoseTermContinues(t *testing.T) {
 	roletest.RequireEqual(t, "relay", e.GetRelays().Current, secondWinner)
 	e.requireRequest(false)
 }
+
+func TestRelayBeforeAMissedTermIsNotExcluded(t *testing.T) {
+	e := startElection(t)
+	e.startTerm(e.agreed+2, buildTicket(roletest.Relay, 5))
+	e.runFor(time.Second)
+	roletest.RequireEqual(t, "relay", e.GetRelays().Current, roletest.Relay)
+	e.requireRequest(false)
+}
+
+// The member may have missed the lowest ticket of the previous term, and so exclude another member than its peers do.
+func TestPreviousRelayWinsOnlyIfMoreThanFPeersFollowIt(t *testing.T) {
+	e := startElection(t)
+	e.elect(roletest.Other)
+	status := wire.Term{Number: e.agreed, Ticket: buildTicket(roletest.Relay, 1)}
+	e.receive(status, 5, 6, 5)
+	e.receive(wire.Term{Number: e.agreed - 1, Ticket: status.Ticket}, 3)
+	roletest.RequireEqual(t, "relay after f statuses", e.GetRelays().Current, roletest.Other)
+	e.receive(status, 4)
+	roletest.RequireEqual(t, "relay after f+1 statuses", e.GetRelays().Current, roletest.Relay)
+}
