@@ -249,6 +249,14 @@ func (n *Node) updateQuorumRoundTrip(now time.Duration) {
 	// The measured peers are a sample of the reachable ones, so the rank scales with their number.
 	slices.Sort(roundTrips)
 	n.quorumRoundTrip = roundTrips[(neededCount*len(roundTrips)-1)/peerCount]
+	// Any part of a sample can be faulty. So the result is at most an honest peer's, or the width of the rounds, about two round trips.
+	if rounds, hasRounds := n.trusted.rounds.computeIntersection(now, now, n.config.Drift); hasRounds {
+		limit, unreachableCount := rounds.Project(now, n.config.Drift).GetWidth(), len(n.members)-n.reachableCount
+		if index := len(roundTrips) - 1 - max(0, n.config.Roster.GetFaultBound()-unreachableCount); index >= 0 {
+			limit = max(limit, roundTrips[index])
+		}
+		n.quorumRoundTrip = min(n.quorumRoundTrip, limit)
+	}
 }
 
 // GetQuorumRoundTrip returns the smoothed round trip to the (q-1)-th fastest peer, or 0 if it is unknown.
