@@ -36,3 +36,30 @@ func TestVoteWaitsForAMissingBlockOrCertificateUntilItsTimeout(t *testing.T) {
 		})
 	}
 }
+
+// Any member can become the successor, whose blocks the ledger keeps with those of the relay.
+func TestVoteWaitsOnlyForTheActingRelay(t *testing.T) {
+	node, root := startNode(t)
+	link := node.buildLink(root)
+	earlier := node.buildBlock(roletest.Other, link)
+	node.ledger.HandleBlock(earlier, true)
+	node.voter.HandleBlock(wire.NewBlock(node.Roster, roletest.Other, node.startRound(), buildConfirmationItems(link, earlier.Round)))
+	node.flush()
+	roletest.RequireEqual(t, "vote count", len(node.votes), 1)
+}
+
+// The voter asks after every input, and a faulty relay chooses the length of the search.
+func TestDependencyIsSearchedAgainOnlyAfterAMessageOfARelay(t *testing.T) {
+	node, root := startNode(t)
+	link := node.buildLink(root)
+	earlier := node.buildBlock(roletest.Relay, link)
+	node.ledger.HandleBlock(earlier, true)
+	block := wire.NewBlock(node.Roster, roletest.Relay, node.startRound(), buildConfirmationItems(link, earlier.Round))
+	roletest.RequireEqual(t, "first result", node.ledger.HasMissingDependency(block), true)
+	// A further search would find no record.
+	node.ledger.blocks.ofGroupRelays.removeRecord(len(node.ledger.blocks.ofGroupRelays.records) - 1)
+	node.ledger.HandleBlock(node.buildBlock(roletest.Other, link), false)
+	roletest.RequireEqual(t, "result after a block of another member", node.ledger.HasMissingDependency(block), true)
+	node.ledger.HandleBlock(block, true)
+	roletest.RequireEqual(t, "result after a block of the relay", node.ledger.HasMissingDependency(block), false)
+}

@@ -32,6 +32,8 @@ type blockRecord struct {
 type recordList struct {
 	records []*blockRecord
 	size    int64
+	// dependents are the blocks that have had a missing dependency since the last updateSize.
+	dependents []evidence.Digest
 }
 
 // recentBlocks holds the fresh links that await a certificate, and the certified ones whose ancestors a lagging member is still
@@ -130,6 +132,7 @@ func (r *blockRecord) findPendingLinks(state *State, locked map[evidence.Digest]
 
 // updateSize follows a change of record. Above the limit, it evicts the oldest records of the relay that has the most bytes.
 func (l *recordList) updateSize(record *blockRecord) {
+	l.dependents = l.dependents[:0]
 	size := chain.SumPayloadSizes(record.proposed) + linkHeaderSize*int64(len(record.proposed))
 	for _, certificate := range record.certificates {
 		size += int64(certificate.EstimateMemory())

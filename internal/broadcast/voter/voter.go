@@ -90,7 +90,8 @@ func (v *Voter) HandleBlock(block *wire.Block) {
 	}
 	member, added := v.state.member, &pendingVote{block: block}
 	v.limitPendingVotes(block.Header.Relay)
-	if v.pending = append(v.pending, added); member.SpreadTime == 0 && v.ports.HasMissingDependency(block) {
+	v.pending = append(v.pending, added)
+	if member.SpreadTime == 0 && v.ports.IsGroupRelay(block.Header.Relay) && v.ports.HasMissingDependency(block) {
 		// A rejection would fail every item that the faulty voters also reject. On slow links the wait could outlast the block.
 		added.deferredUntil = member.Now.Counter + member.RelayTimeout/2
 	} else {
