@@ -20,6 +20,7 @@ Four processes with one closed-loop client each, 10 s and then a common freeze o
 | One member killed, one source 400 ms away (F605) | 2.4 / 3.6 / 3.6 s | 1.3 / 3.5 / 3.5 s | 0, 0 |
 
 **Cost.** A nearby source that stalls for 50 ms costs its member the samples of the next 250 ms, where that took a stall of 150 ms. A server that silently drops some queries keeps getting them while the repetitions succeed.
+In simulated time, one that allows 50 a second got 144 in place of 8. Every call then had a sample, after 17 ms, where 1% had one before. With limits of 4.2 and 8 a second, no time was refused.
 
 **Wrong guess.** With the earlier timeout of two round trips for a query on demand, its repetition came too late at 20 ms, and 4 of 8 runs with 10% loss had a backoff.
 

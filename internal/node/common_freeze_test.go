@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/hillcrest-clearing/quorate/evidence"
 	"github.com/hillcrest-clearing/quorate/internal/checkpoint"
 	"github.com/hillcrest-clearing/quorate/internal/config"
 	"github.com/hillcrest-clearing/quorate/internal/ntpserver"
@@ -33,8 +34,11 @@ func TestCommonFreezeGivesNoEarlyCheckpoint(t *testing.T) {
 	for _, host := range c.hosts {
 		c.waitUntilReady(host)
 	}
-	before, err := c.hosts[0].CollectCheckpoint(t.Context())
-	c.requireNoError(err)
+	var before *evidence.Checkpoint
+	c.waitUntil("a checkpoint", func() bool {
+		before, _ = c.hosts[0].CollectCheckpoint(t.Context()) // It fails while the node is not live.
+		return before != nil
+	})
 	frozenTime.Store(int64(freezeLength))
 	ctx, cancel := context.WithTimeout(t.Context(), time.Second)
 	defer cancel()
