@@ -49,7 +49,10 @@ But the nodes see the same if all sources jump and `f+1` counters or members fai
 
 A source that was behind has the mirror image of the second row for every outage. The two times of each row are further apart than `max_reading_width`, so no reading can cover both. A reset ends the refusal within 2 s.
 
-**Not closed, and not proven impossible:** rate errors of unequal size in one outage. They contradict a member several times, as a freeze during a lasting refusal does.
+**Unequal freezes and rate errors have such a pair too.** In an outage, let the counter of member `i` gain the error `e(i)`, by a freeze or a rate. In the other run, the counter of member 0 is right,
+each source in turn moves by `-e(0)` in the same way, and each other counter gains only `e(i) - e(0)`. Every node sees the same difference between its source and its counter, and afterwards the same between any two counters.
+To serve the first run is to let member 0 serve a wrong time in the second, against its own correct counter. `TestCounterFaultsDoNotLegitimizeCommonJump` forbids that.
+The [comparison of the counters](bug-F695-freezes-in-turn-under-wide-sources.md) separates the runs only while the members reach each other, since it then sees who moved when.
 
 **Found on the way.** After a common slew of 50 s, a step to 10 ms beside the true time counted as a repair in 10 of 24 seeds, since the slew's drift allowance covered it. The intervals were wide and correct, but a refusal is promised.
 The test's one seed had passed. Such a step must now also fit the counter's earlier rate.

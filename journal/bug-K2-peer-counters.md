@@ -32,7 +32,10 @@ No rule removes the round trip's part. With `d` as the delay in each direction:
 
 That pair needs `n/f` repair delays for each `d`, about 10 s. The rule allows `2d` in 2 s, so it is about ten times too lenient. A tighter rule would have to date each peer's steps.
 
-**Also seen.** With round trips of 40 ms, freezes in turn under sources of ±220 ms that then narrow together caused a refusal of over 20 s in 3 of 600 seeds. The same number failed without the fix. The cause was not traced.
+A longer period gains at most a factor of two, since a third set of `f` faults fits into two repair delays, and no compared peer is then known to be correct.
+By calculation the marked test's lie of 0.4 s would still pass: 300 ms from the periods, and 120 ms from the last two and the current one. Not built.
+
+**Also seen.** With round trips of 40 ms, freezes in turn under sources of ±220 ms that then narrow together caused a refusal of over 20 s in 3 of 600 seeds. The same number failed without the fix. It is [since fixed](bug-F695-freezes-in-turn-under-wide-sources.md).
 
 **Tests.** `TestSlowRepeatedLiesDoNotAddUp` and `TestCoveredLieIsRefusedUntilItsRepair` fail without the rule, and `TestFreezesInTurnUnderWideSourcesCauseNoLastingRefusal` without the widening.
 `TestCoveredLieIsRefusedOnSlowLinks` is expected to fail.

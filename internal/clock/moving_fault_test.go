@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"github.com/hillcrest-clearing/quorate/evidence"
-	"github.com/hillcrest-clearing/quorate/internal/testkit/knownbug"
 )
 
 var movingFaultSeedCount = flag.Uint64("moving-faults", 24, "number of seeds for each test of random clock faults")
@@ -40,16 +39,7 @@ func (h *host) startRandomClockFault() (description string, repair func()) {
 		h.stopHosts([]*host{h})
 	case 6:
 		description = fmt.Sprint("false flags and offset ", offset)
-		h.tamper = func(_ int, message Message) (Message, time.Duration) {
-			if original, isReading := message.(*ReadingMessage); isReading && original.Reading.HasInterval() {
-				reading := original.Reading
-				reading.State, reading.Interval = evidence.SourceValid, shiftInterval(reading.Interval, offset)
-				reading.Anchor.CounterID |= flagHoldover | flagStepped | flagDrifting
-				reading.Signature = fakeSigner(h.index).Sign(h.roster.GetReadingCheck(original.RoundID, &reading).Message)
-				return &ReadingMessage{RoundID: original.RoundID, Reading: reading}, 0
-			}
-			return message, 0
-		}
+		h.claimCommonFault(offset)
 	case 7:
 		description = fmt.Sprint("source offset ", offset, " and counter rate error ", rate)
 		h.getSourceOffset = func() time.Duration { return offset }
@@ -61,6 +51,20 @@ func (h *host) startRandomClockFault() (description string, repair func()) {
 			h.rebootCount++
 			h.startHosts([]*host{h})
 		}
+	}
+}
+
+// claimCommonFault makes h sign readings with the flags of a step and a drift, and with offset.
+func (h *host) claimCommonFault(offset time.Duration) {
+	h.tamper = func(_ int, message Message) (Message, time.Duration) {
+		if original, isReading := message.(*ReadingMessage); isReading && original.Reading.HasInterval() {
+			reading := original.Reading
+			reading.State, reading.Interval = evidence.SourceValid, shiftInterval(reading.Interval, offset)
+			reading.Anchor.CounterID |= flagHoldover | flagStepped | flagDrifting
+			reading.Signature = fakeSigner(h.index).Sign(h.roster.GetReadingCheck(original.RoundID, &reading).Message)
+			return &ReadingMessage{RoundID: original.RoundID, Reading: reading}, 0
+		}
+		return message, 0
 	}
 }
 
@@ -180,23 +184,27 @@ func TestSourcesThatMoveTogetherKeepTimeLiveWithinFaultBound(t *testing.T) {
 	})
 }
 
-// Two members have just been repaired while their correct sources move, and a third claims a drift too.
+// Two members in turn had a wrong source, which their later samples contradict once all correct sources move. A third claims a drift too.
 func TestRepairedMembersWithMovingSourcesAndALiarKeepTime(t *testing.T) {
-	const seed = 41
-	s := startRandomGroup(t, seed)
-	s.moveSourcesTogether()
-	var violation error
-	for range 3 {
-		repair := s.startRandomClockFaults()
-		s.runForDuration((3*time.Second + s.drawDuration(40*time.Second)).Truncate(50 * time.Millisecond))
-		if longest := time.Duration(s.refusalCount/len(s.getHonestHosts())) * observationPeriod; longest > repairDelay {
-			violation = fmt.Errorf("the members without a fault refused for %s, expected at most %s", longest, repairDelay)
+	const claimedError, maxOffset, rampDivisor = 20 * time.Millisecond, 19 * time.Millisecond, 400
+	for seed := range uint64(8) {
+		s := startGroupWithSources(t, 4, seed, sourceState{offset: -maxOffset, claimedError: claimedError})
+		for _, host := range s.hosts[:2] {
+			host.isFaulty = true
+			host.setSourceOffset(-maxOffset - claimedError)
+			s.runForDuration(time.Second)
+			host.setSourceOffset(-maxOffset)
+			s.runForDuration(repairDelay)
+			host.isFaulty = false
 		}
-		repair()
-		s.runForDuration(repairDelay)
-		setFaulty(s.hosts, false)
+		liar, startAt := s.hosts[2], s.elapsed
+		liar.isFaulty = true
+		liar.claimCommonFault(2 * time.Second)
+		for _, host := range s.hosts {
+			host.getSourceOffset = func() time.Duration { return min((s.elapsed-startAt)/rampDivisor-maxOffset, maxOffset) }
+		}
+		s.expectService(20 * time.Second)
 	}
-	knownbug.ReportRace(t, "K290", violation)
 }
 
 // interruptHost pauses, cuts off or stops the process of h for up to duration.

@@ -15,6 +15,8 @@ type peerCounter struct {
 	measuredAt   time.Duration
 	// isContinuous is true if those are of one counter, and no two faults in turn fit between two of them.
 	isContinuous bool
+	// steppedUntil is MaxRoundAge after a measurement last missed the previous one by more than the drift bound.
+	steppedUntil time.Duration
 }
 
 // counterComparison carries the time forward on n-f counters. So it outlasts a fault of this node's counter, unlike the envelope.
@@ -30,14 +32,46 @@ func widenEstimate(estimate Estimate, margin time.Duration) Estimate {
 	return offsetRange{low: -margin, high: margin}.subtractFrom(estimate)
 }
 
+func (e envelope) addMargin(margin time.Duration) envelope {
+	return envelope{earliestOrigin: widenEstimate(e.earliestOrigin, margin), latestOrigin: widenEstimate(e.latestOrigin, margin)}
+}
+
 // recordPeerCounter takes two values of a peer's counter: first from after this node's value sentAt, and last from before now.
 func (n *Node) recordPeerCounter(peer int, counterID uint64, first, last, sentAt, now time.Duration) {
 	counter := &n.members[peer].counter
+	previous := *counter
 	counter.isContinuous = counter.isContinuous && counterID == counter.counterID && now-counter.measuredAt < n.timing.pongLifetime
 	counter.counterID, counter.measuredAt = counterID, sentAt
 	// A fault between sentAt and now can invert the two bounds.
 	counter.newest = offsetRange{low: min(first-sentAt, last-now), high: max(first-sentAt, last-now)}
 	counter.hull = offsetRange{low: min(counter.hull.low, counter.newest.low), high: max(counter.hull.high, counter.newest.high)}
+	gap := max(counter.newest.low-previous.newest.high, previous.newest.low-counter.newest.high, (last-now)-(first-sentAt))
+	if counter.isContinuous && gap > 2*n.config.Drift.computeError(now-min(sentAt, previous.measuredAt)) {
+		counter.steppedUntil = now + n.config.MaxRoundAge
+	}
+}
+
+// widenAfterCounterStep widens the earlier time by a step of this node's counter against n-f others, as far as a sample can hide that.
+// Such steps of all machines in turn would otherwise look like a common jump of the sources, when those become precise.
+func (n *Node) widenAfterCounterStep(now time.Duration) {
+	stepCount, maxStep := 0, time.Duration(0)
+	for index := range n.members {
+		if counter := &n.members[index].counter; now < counter.steppedUntil {
+			stepCount, maxStep = stepCount+1, max(maxStep, counter.hull.high-counter.hull.low)
+		}
+	}
+	// A member in holdover already keeps both explanations.
+	if stepCount < n.config.Roster.GetAgreementSize() || n.holdover.isActive || !n.trusted.envelope.isSet() || !n.hasRecentSample(now) {
+		return
+	}
+	margin := min(maxStep, n.track.last.GetClaimedWidth())
+	n.trusted.envelope, n.track.run = n.trusted.envelope.addMargin(margin), n.track.run.addMargin(margin)
+	// The rounds and pongs from before the step would narrow the envelope again.
+	n.scheduleCounterTest(now)
+	n.dropRounds()
+	for index := range n.members {
+		n.members[index].clock, n.members[index].counter.steppedUntil = peerClock{}, 0
+	}
 }
 
 // recordAnchorCounters measures the counters in a large group, whose members have pongs of few peers.
@@ -70,7 +104,7 @@ func (n *Node) computeCounterChange(now time.Duration) time.Duration {
 // advanceCounterComparison starts a period once in each MaxRoundAge.
 func (n *Node) advanceCounterComparison(now time.Duration) {
 	comparison := &n.comparison
-	if now < comparison.periodEndsAt {
+	if n.widenAfterCounterStep(now); now < comparison.periodEndsAt {
 		return
 	}
 	change := n.computeCounterChange(now)

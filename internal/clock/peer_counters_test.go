@@ -81,20 +81,36 @@ func TestCoveredLieIsRefusedOnSlowLinks(t *testing.T) {
 
 // At the end all counters are in step again, and each has the error that a covered lie would claim.
 func TestFreezesInTurnUnderWideSourcesCauseNoLastingRefusal(t *testing.T) {
-	const length = 400 * time.Millisecond
 	for seed := range uint64(8) {
-		s := startGroupWithSources(t, []int{4, 7}[seed%2], seed, narrowSource)
-		s.runForDuration(4 * repairDelay)
-		setSources(s.hosts, sourceState{offset: -length / 2, claimedError: length/2 + time.Millisecond})
-		setFaulty(s.hosts, true)
-		s.runForDuration(repairDelay)
-		for _, host := range s.hosts {
-			host.freezeProcess(length)
-			s.runForDuration(length + repairDelay)
-		}
-		setSources(s.hosts, narrowSource)
-		s.runForDuration(2 * repairDelay)
-		setFaulty(s.hosts, false)
-		s.expectRecovery(repairDelay)
+		runFreezesInTurn(startGroupWithSources(t, []int{4, 7}[seed%2], seed, narrowSource), time.Millisecond)
 	}
+}
+
+// All members then poll their precise sources before a round has told them of the first.
+func TestFreezesInTurnAreNoCommonJumpOfSourcesThatNarrowAtOnce(t *testing.T) {
+	for _, seed := range []uint64{104, 130, 144, 182, 212, 272, 358, 360} {
+		s := startGroupWithSources(t, 4, seed, narrowSource)
+		for _, host := range s.hosts {
+			host.extraDelay = 10 * time.Millisecond
+		}
+		runFreezesInTurn(s, 20*time.Millisecond)
+	}
+}
+
+// runFreezesInTurn uses sources that cover the freeze with errorMargin to spare.
+func runFreezesInTurn(s *simulation, errorMargin time.Duration) {
+	s.t.Helper()
+	const length = 400 * time.Millisecond
+	s.runForDuration(4 * repairDelay)
+	setSources(s.hosts, sourceState{offset: -length / 2, claimedError: length/2 + errorMargin})
+	setFaulty(s.hosts, true)
+	s.runForDuration(repairDelay)
+	for _, host := range s.hosts {
+		host.freezeProcess(length)
+		s.runForDuration(length + repairDelay)
+	}
+	setSources(s.hosts, narrowSource)
+	s.runForDuration(2 * repairDelay)
+	setFaulty(s.hosts, false)
+	s.expectRecovery(repairDelay)
 }

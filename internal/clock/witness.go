@@ -85,8 +85,11 @@ func (n *Node) sharesCommonFault(readings []evidence.Reading, now time.Duration)
 	if now < min(n.holdover.steppedUntil, n.track.shiftedUntil) && countReadings(readings, hasSameShift) >= roster.GetAgreementSize() {
 		return true
 	}
-	return n.getReadingFlags(now)&(flagStepped|flagDrifting) != 0 && (countFlagged(readings, flagStepped) > roster.GetFaultBound() ||
-		countFlagged(readings, flagStepped|flagDrifting) >= roster.GetAgreementSize())
+	// Correct sources that move within their claimed error can contradict the samples from before a repair.
+	flags := n.getReadingFlags(now)
+	hasOwnProof := flags&flagStepped != 0 || n.exceedsClaimedError(now)
+	return flags&(flagStepped|flagDrifting) != 0 && (countFlagged(readings, flagStepped) > roster.GetFaultBound() ||
+		hasOwnProof && countFlagged(readings, flagStepped|flagDrifting) >= roster.GetAgreementSize())
 }
 
 // joinCommonDrift starts the holdover if the source shares a drift that has already contradicted more than f members.
