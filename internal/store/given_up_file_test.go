@@ -32,3 +32,21 @@ func TestStatsNameTheNextMissingFileAfterOneIsGivenUp(t *testing.T) {
 	otherEpoch.Include(new(store.GetStats()))
 	requireMissingFile(t, otherEpoch.RetentionError, paths[2])
 }
+
+// A final list without the links of a missing file would claim them, and the recovery would leave their hole undeclared.
+func TestCheckOfLinksIsIncompleteUntilAMissingFileIsGivenUp(t *testing.T) {
+	t.Parallel()
+	_, fs, store := openMovedHistory(t)
+	path := listPeriodFiles(fs)[0]
+	requireNoError(t, errors.Join(store.Close(), fs.Remove(path)))
+	store = openRetainingStore(t, fs, testRetention)
+	checkLinks := func() bool { return store.CheckLinks(t.Context(), func() bool { return true }) }
+	if checkLinks() {
+		t.Fatal("the check is complete, expected that it waits for the missing file")
+	}
+	(&adoptionFixture{t: t, fs: fs.(*vfs.MemFS)}).giveUpFile(path)
+	waitUntil(t, "a complete check", checkLinks)
+	if len(store.ListDamagedLinks(1)) == 0 {
+		t.Error("the store lists no missing link, expected those of the empty file")
+	}
+}

@@ -71,8 +71,9 @@ func (s *Store) ScrubLinks(duration time.Duration) {
 	})
 }
 
-// CheckLinks reads each link once, the local ones first, and lists the damaged ones. It omits the moved links after one whose
-// read has an unknown outcome. It reports false if ctx has ended or shouldContinue has returned false before that.
+// CheckLinks reads each link once, the local ones first, and lists the damaged ones. It reports false if ctx has ended or
+// shouldContinue has returned false before that, and at a period file that the operator must still restore or give up.
+// It omits the moved links after one that is unreadable without archive_dir, or until a migration has checked it.
 func (s *Store) CheckLinks(ctx context.Context, shouldContinue func() bool) (isComplete bool) {
 	for _, isMoved := range []bool{false, true} {
 		for _, holder := range append(s.listOlderStores(), s) {
@@ -89,8 +90,10 @@ func (s *Store) CheckLinks(ctx context.Context, shouldContinue func() bool) (isC
 				var err error
 				if span.First, err = holder.readFirstLinks(span); err == nil {
 					continue
-				} else if isMoved && s.ClassifyRead(err) == ReadUnknown {
+				} else if errors.Is(err, errNoDirectory) || isMoved && errors.Is(err, errUnchecked) {
 					break
+				} else if isMoved && s.ClassifyRead(err) == ReadUnknown {
+					return false
 				}
 				suspect := holder.findSuspectSpan(span.First)
 				s.recheckLinks(ctx, holder, suspect)
