@@ -12,6 +12,6 @@ That is 8 MiB, and 64 marks for each factor of 64 in the history. A mark has 48 
 | Option | Why not |
 | --- | --- |
 | Prefixes only for damaged rows | Lost rows files damage all. |
-| A temporary file | The same scan also runs on a full disk. |
+| A temporary file | It needs space, cleanup after a crash, and a check of its own for damage. |
 
 **Test.** `TestAncestryMemoryDoesNotGrowWithTheRemovedLinks` now erases all rows, proves each link through two levels of marks, and bounds the window and the marks. It has small windows, like all tests of a rebuild.
