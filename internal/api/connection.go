@@ -38,6 +38,14 @@ type connection struct {
 	// hasReadBody is true once the handler of the current request has read its body to the end.
 	hasReadBody bool
 	header      headerLimiter
+	// headerBytes covers headerSize from the first valid token on, if that is above smallHeaderSize, until the request ends.
+	headerBytes *lease
+	headerSize  int
+	// isLimited is true while the request holds a slot of its endpoint or an upload. Otherwise a write that blocks holds writeSlot.
+	isLimited atomic.Bool
+	writeSlot *lease
+	// isLingering delays Close, so that the client can read a refusal.
+	isLingering atomic.Bool
 }
 
 type connectionKey struct{}
@@ -63,6 +71,7 @@ func (s *Server) recordConnectionState(accepted net.Conn, state http.ConnState) 
 		if c.beginWait(); !c.coverTLSBuffer() && !c.hasReadBody { // readBody has decided for the others, and told the client.
 			accepted.Close()
 		}
+		c.releaseHeader()
 		c.header = headerLimiter{stream: accepted, computeLimit: s.computeHeaderLimit, limit: baseHeaderSize}
 	default:
 	}
@@ -78,6 +87,18 @@ func (c *connection) markAuthenticated() {
 		c.isAuthenticated = true
 		c.anonymousSlot.releaseUnits()
 	}
+}
+
+// coverHeader reports whether the current request may keep a header of headerSize.
+func (c *connection) coverHeader() bool {
+	return !c.isAuthenticated || c.headerSize <= smallHeaderSize || c.headerBytes.coverOrEvict(int64(c.headerSize))
+}
+
+func (c *connection) releaseHeader() {
+	if c.headerSize > smallHeaderSize {
+		c.headerBytes.releaseUnits()
+	}
+	c.headerSize = 0
 }
 
 // findSilenceStart returns the readUptime since which the client's host has acknowledged none of the bytes in flight, or 0.
@@ -105,7 +126,7 @@ func (c *connection) Write(data []byte) (writtenSize int, err error) {
 	defer c.waitingSince.Store(c.waitingSince.Load()) // "100 Continue" is written during the wait for a body.
 	for part := range slices.Chunk(data, progressSize) {
 		c.beginWait()
-		size, err := c.raw.Write(part)
+		size, err := c.writePart(part)
 		if writtenSize += size; err != nil {
 			return writtenSize, err
 		}
@@ -113,10 +134,31 @@ func (c *connection) Write(data []byte) (writtenSize int, err error) {
 	return writtenSize, nil
 }
 
+func (c *connection) writePart(part []byte) (int, error) {
+	writer, canTry := c.raw.(rawio.NonBlockingWriter)
+	if !canTry || c.isLimited.Load() {
+		return c.raw.Write(part)
+	}
+	triedSize := writer.TryWrite(part)
+	if triedSize == len(part) {
+		return triedSize, nil
+	}
+	if !c.writeSlot.coverOrEvict(1) {
+		c.Close()
+	}
+	defer c.writeSlot.releaseUnits()
+	size, err := c.raw.Write(part[triedSize:])
+	return triedSize + size, err
+}
+
 // Close may be called repeatedly and from any goroutine. It ends the context of a request whose body was read.
 func (c *connection) Close() error {
+	if c.isLingering.Load() {
+		return nil
+	}
 	c.anonymousSlot.releaseUnits()
 	c.slot.releaseUnits()
+	c.headerBytes.releaseUnits()
 	if c.tlsBufferBytes != nil {
 		c.tlsBufferBytes.releaseUnits()
 	}
@@ -126,7 +168,7 @@ func (c *connection) Close() error {
 // limitedListener bounds the connections, which leaves file descriptors and memory to the store and the peers.
 type limitedListener struct {
 	*net.TCPListener
-	connections, anonymousConnections, tlsBuffers *pool
+	connections, anonymousConnections, tlsBuffers, headers, blockedWrites *pool
 	// tlsConfig is nil without TLS.
 	tlsConfig *tls.Config
 	logger    *slog.Logger
@@ -141,7 +183,7 @@ func openListener(address string, certificate *certificateLoader, logger *slog.L
 	limited := &limitedListener{
 		TCPListener: listener.(*net.TCPListener), logger: logger,
 		connections: newPool(connectionLimits), anonymousConnections: newPool(anonymousConnectionLimits),
-		tlsBuffers: newPool(tlsBufferLimits),
+		tlsBuffers: newPool(tlsBufferLimits), headers: newPool(headerLimits), blockedWrites: newPool(blockedWriteLimits),
 	}
 	if certificate != nil {
 		limited.tlsConfig = newTLSConfig(certificate)
@@ -158,6 +200,7 @@ func (l *limitedListener) Accept() (net.Conn, error) {
 		}
 		accepted := &connection{TCPConn: socket, raw: rawio.WrapConnection(socket), acceptedAt: readUptime()}
 		accepted.slot, accepted.anonymousSlot = l.connections.newLease(accepted), l.anonymousConnections.newLease(accepted)
+		accepted.headerBytes, accepted.writeSlot = l.headers.newLease(accepted), l.blockedWrites.newLease(accepted)
 		if l.tlsConfig != nil {
 			accepted.tlsBufferBytes = l.tlsBuffers.newLease(accepted)
 		}

@@ -10,7 +10,7 @@ import (
 	"time"
 )
 
-// maxAttachedCount is the number of connections above which publishers leave net/http between requests.
+// maxAttachedCount is the number of connections above which they leave net/http between requests.
 // There an idle connection keeps 8 KiB of buffers and a grown stack, which every collection scans.
 const maxAttachedCount = 1024
 
@@ -59,7 +59,8 @@ func (l *resumeListener) Close() error {
 func (l *resumeListener) detachConnection(response http.ResponseWriter, request *http.Request) {
 	holder, header := getConnection(request), response.Header()
 	isReusable := request.ProtoAtLeast(1, 1) && !request.Close && header["Connection"] == nil
-	if !holder.hasReadBody || header["Content-Length"] == nil || !isReusable || holder.slot.pool.countLeases() <= maxAttachedCount {
+	isComplete := holder.hasReadBody || request.ContentLength == 0
+	if !isComplete || header["Content-Length"] == nil || !isReusable || holder.slot.pool.countLeases() <= maxAttachedCount {
 		return
 	}
 	controller := http.NewResponseController(response)
@@ -75,6 +76,7 @@ func (l *resumeListener) detachConnection(response http.ResponseWriter, request 
 	pipelined, _ := buffers.Peek(buffers.Reader.Buffered()) // Buffered bytes cause no error.
 	stream.unread = slices.Concat(pipelined, stream.unread)
 	holder.beginWait()
+	holder.releaseHeader()
 	go l.resumeStream(stream, holder)
 }
 

@@ -2,10 +2,13 @@ package api
 
 import (
 	"bytes"
+	"fmt"
 	"io"
 	"net"
 	"net/http"
 	"time"
+
+	"github.com/hillcrest-clearing/quorate/internal/jsonline"
 )
 
 // headerLimiter bounds the header of each request of one connection. The bound grows with the group, and
@@ -23,7 +26,28 @@ type headerLimiter struct {
 	isRefused bool
 }
 
+const closeDelay = 500 * time.Millisecond
+
 const headerRefusal = "HTTP/1.1 431 Request Header Fields Too Large\r\nConnection: close\r\nContent-Length: 0\r\n\r\n"
+
+// refuseOverload is refuseRequest for a header that headerLimits cannot take.
+// Thousands can be refused at once, so it frees their buffers before closeDelay.
+func (s *resumedStream) refuseOverload() error {
+	s.holder.header = headerLimiter{isRefused: true}
+	body, _ := jsonline.Marshal(headerLimits.newRefusal()) // newProblem ensures valid UTF-8.
+	// The connection ends after any error too.
+	_ = s.SetWriteDeadline(time.Now().Add(closeDelay))
+	_, _ = fmt.Fprintf(s, "HTTP/1.1 429 Too Many Requests\r\nConnection: close\r\nRetry-After: 1\r\n"+
+		"Content-Type: %s\r\nContent-Length: %d\r\n\r\n%s", problemContentType[0], len(body), body)
+	_ = s.CloseWrite()
+	holder := s.holder
+	holder.isLingering.Store(true)
+	time.AfterFunc(closeDelay, func() {
+		holder.isLingering.Store(false)
+		holder.Close()
+	})
+	return io.EOF
+}
 
 // computeHeaderLimit allows for a TLS handshake, and for a record that has the end of the header and the start of the body.
 func (s *Server) computeHeaderLimit() int {
@@ -45,6 +69,11 @@ func (s *Server) refuseLargeHeaders(next http.Handler) http.HandlerFunc {
 			response.Header().Set("Connection", "close")
 			response.WriteHeader(http.StatusRequestHeaderFieldsTooLarge)
 			return
+		}
+		if holder := getConnection(request); size <= smallHeaderSize { // The last read may have counted a part of the body.
+			holder.releaseHeader()
+		} else {
+			holder.headerSize = size
 		}
 		next.ServeHTTP(response, request)
 	}
@@ -82,7 +111,6 @@ func (l *headerLimiter) limitLines(data []byte) (size int) {
 
 // refuseRequest waits as net/http does, since closing a socket with unread input resets it before the client has read the status.
 func (l *headerLimiter) refuseRequest(socket net.Conn) error {
-	const closeDelay = 500 * time.Millisecond
 	stream := l.stream
 	*l = headerLimiter{isRefused: true}
 	go func() { _, _ = io.WriteString(stream, headerRefusal) }() // It blocks while the caller is in a TLS handshake.

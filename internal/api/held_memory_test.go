@@ -133,3 +133,42 @@ func TestRosterResponsesInProgressShareTheirBody(t *testing.T) {
 	changed := requireValue(f.server.rosterText.encodeText(func() ([]byte, error) { return []byte("changed"), nil }))(t)
 	expectEqual(t, "a changed text", string(*changed), "changed")
 }
+
+func TestLargeHeadersShareALimit(t *testing.T) {
+	formatRequest := func(headerSize int) string {
+		return formatPublish("/v1/bulletins", "X-Padding: "+strings.Repeat("x", headerSize)+"\r\n", `{"body":"`+strings.Repeat("y", 9000)+`"}`)
+	}
+	for _, hasTLS := range []bool{false, true} {
+		for _, isFirstRequest := range []bool{false, true} {
+			f, socket := dialServer(t, hasTLS, 0)
+			headers, reader := f.server.listener.(*limitedListener).headers, bufio.NewReader(socket)
+			if !isFirstRequest {
+				requireValue(io.WriteString(socket, formatRequest(20_000)))(t)
+				expectResponse(t, reader, http.StatusCreated, "yyy")
+			}
+			blocker := headers.newLease(new(connection))
+			waitUntil(t, "the whole limit is free", func() bool { return blocker.tryToCover(headerLimits.capacity) })
+			large := formatRequest(20_000)
+			if !isFirstRequest {
+				requireValue(io.WriteString(socket, formatRequest(3000)))(t)
+				expectResponse(t, reader, http.StatusCreated, "yyy")
+				large = large[:15_000] // The refusal needs no end of the header.
+			}
+			requireValue(io.WriteString(socket, large))(t)
+			expectResponse(t, reader, http.StatusTooManyRequests, `"code":"overloaded"`)
+		}
+	}
+}
+
+func TestDetachedReaderLosesNoPipelinedRequest(t *testing.T) {
+	const requests = "GET /healthz HTTP/1.1\r\nHost: node\r\n\r\nGET /v1/roster HTTP/1.1\r\nHost: node\r\n\r\n"
+	for _, hasTLS := range []bool{false, true} {
+		_, socket := dialCrowdedServer(t, hasTLS)
+		reader := bufio.NewReader(socket)
+		for range 20 {
+			requireValue(io.WriteString(socket, requests))(t)
+			expectResponse(t, reader, http.StatusOK, "ok")
+			expectResponse(t, reader, http.StatusUnauthorized, "unauthorized")
+		}
+	}
+}

@@ -34,6 +34,8 @@ const (
 	// net/http takes about 100 bytes for a header field, however short it is. The request line and an empty one enclose the fields.
 	maxHeaderFieldCount = 100
 	maxHeaderLineCount  = maxHeaderFieldCount + 2
+	// smallHeaderSize is that of the buffer that net/http has for each connection.
+	smallHeaderSize = 4 << 10
 	// smallTLSBufferSize holds a handshake, or a request with a short bulletin.
 	smallTLSBufferSize = 6 << 10
 
@@ -65,6 +67,10 @@ var (
 	responseLimits = poolLimits{unit: "bytes of large responses in progress", capacity: 32 << 20, stallTimeout: readStallTimeout}
 	// frameLimits is separate from responseLimits, so that followers that catch up cause no refusal of a record.
 	frameLimits = newSlotLimits("bytes of large frames of links", 16<<20, readStallTimeout)
+	// anonymousConnectionLimits bounds the headers of the other connections, which therefore cannot exhaust this.
+	headerLimits = poolLimits{unit: "bytes of large request headers", capacity: 24 << 20, stallTimeout: readStallTimeout}
+	// A write that blocks outside every other limit takes about 50 KiB. At the limit, the one that has stalled longest ends.
+	blockedWriteLimits = poolLimits{unit: "blocked writes", capacity: 512}
 	// A connection keeps the buffer of its largest TLS record. One that finds no capacity is closed after its response.
 	tlsBufferLimits = poolLimits{unit: "bytes of large TLS buffers", capacity: 24 << 20}
 

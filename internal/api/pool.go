@@ -25,6 +25,10 @@ type poolLimits struct {
 	detectsDeadHosts bool
 }
 
+func (l *poolLimits) newRefusal() *client.Problem {
+	return newProblem(client.CodeOverloaded, "the limit of %d %s is reached: retry later", l.capacity, l.unit)
+}
+
 // pool is a bounded resource that connections hold. If it is exhausted, it closes those of stalled clients.
 type pool struct {
 	poolLimits
@@ -61,7 +65,7 @@ func (p *pool) countLeases() int {
 func (l *lease) acquireUnits(ctx context.Context, size int64) error {
 	p := l.pool
 	if !p.semaphore.TryAcquire(size) && !p.waitForUnits(ctx, size) {
-		return newProblem(client.CodeOverloaded, "the limit of %d %s is reached: retry later", p.capacity, p.unit)
+		return p.newRefusal()
 	}
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
@@ -79,6 +83,15 @@ func (l *lease) tryToCover(size int64) (isCovered bool) {
 		l.size, p.leases[l] = size, struct{}{}
 	}
 	return size <= l.size
+}
+
+// coverOrEvict is tryToCover that first closes stalled connections, if it must.
+func (l *lease) coverOrEvict(size int64) (isCovered bool) {
+	if l.tryToCover(size) {
+		return true
+	}
+	l.pool.evictStalled(size)
+	return l.tryToCover(size)
 }
 
 // releaseUnits sets the size of the lease to 0.

@@ -39,6 +39,12 @@ func (s *resumedStream) Read(buffer []byte) (size int, err error) {
 		return 0, io.EOF
 	} else if header.lineCount == maxHeaderLineCount {
 		return 0, header.refuseRequest(s.holder.raw)
+	} else if header.computeLimit != nil {
+		// net/http asks for more only if all that it has belongs to the header.
+		if !s.holder.coverHeader() {
+			return 0, s.refuseOverload()
+		}
+		defer func() { s.holder.headerSize += size }()
 	}
 	if len(s.unread) > 0 {
 		size = copy(buffer, s.unread[:header.limitLines(s.unread[:min(len(buffer), len(s.unread), maxUnreadScanSize)])])

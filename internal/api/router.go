@@ -134,7 +134,11 @@ func (s *Server) serveEndpoint(endpoint *endpoint, response http.ResponseWriter,
 		return err
 	}
 	if endpoint.role != rolePublic {
-		getConnection(request).markAuthenticated()
+		holder := getConnection(request)
+		if holder.markAuthenticated(); !holder.coverHeader() {
+			response.Header().Set("Connection", "close") // A client that reads no refusal would hold the header.
+			return headerLimits.newRefusal()
+		}
 		if err := query.parseQuery(request.URL.RawQuery); err != nil {
 			return err
 		}
@@ -157,6 +161,8 @@ func (endpoint *endpoint) runHandler(response http.ResponseWriter, request *http
 			return err
 		}
 		defer slot.releaseUnits()
+		slot.holder.isLimited.Store(true)
+		defer slot.holder.isLimited.Store(false)
 	}
 	return endpoint.handle(response, request, query)
 }

@@ -26,6 +26,7 @@ type upload struct {
 
 func (s *Server) newUpload(request *http.Request) *upload {
 	holder := getConnection(request)
+	holder.isLimited.Store(true)
 	return &upload{ctx: request.Context(), connection: holder, all: s.uploads.newLease(holder), large: s.largeUploads.newLease(holder)}
 }
 
@@ -80,6 +81,7 @@ func (u *upload) Read(buffer []byte) (int, error) {
 }
 
 func (u *upload) releaseBytes() {
+	u.connection.isLimited.Store(false)
 	u.all.releaseUnits()
 	if u.largeSize > 0 {
 		u.large.releaseUnits()

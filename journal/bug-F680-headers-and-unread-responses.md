@@ -1,0 +1,17 @@
+# F680: headers and unread responses of 8,000 connections
+
+**Found** while fixing [F482](bug-F482-memory-that-clients-hold.md), with 8,000 connections that had each shown a token. `/openapi.json`, `/v1/time` and refusals have no slots, and a header was limited only for each connection.
+
+| Each connection | Before | After |
+| --- | --- | --- |
+| Is idle after a read | 193 MiB | 165 MiB |
+| Pipelines requests and reads nothing | 247 MiB, and 440 MiB with TLS | 174 MiB in both cases |
+| Does that with headers of 33 kB | 753 MiB | HDR1 |
+| Sends such a header without its end | 567 MiB | HDR2 |
+
+**Fix.** A header above 4 KiB leases its size from 24 MiB while it is read, or at its connection's first valid token, and else gets 429. Connections without a token keep their own limit, so they cannot exhaust this one.
+A write that blocks outside a slot or an upload takes one of 512 slots, from the write that has stalled longest. On a crowded server, readers now leave net/http between requests, as publishers do.
+
+**Wrong guess.** The 429 first waited 500 ms in the connection's goroutine, as the 431 does. Thousands of those kept 319 MiB with TLS. Now only the socket waits.
+
+**Tests.** `TestLargeHeadersShareALimit`, `TestUnreadResponsesWithoutASlotAreLimited`, `TestDetachedReaderLosesNoPipelinedRequest`.
