@@ -6,12 +6,14 @@
 | --- | --- | --- |
 | Is idle after a read | 193 MiB | 165 MiB |
 | Pipelines requests and reads nothing | 247 MiB, and 440 MiB with TLS | 174 MiB in both cases |
-| Does that with headers of 33 kB | 753 MiB | HDR1 |
-| Sends such a header without its end | 567 MiB | HDR2 |
+| Does that with headers of 33 kB | 753 MiB | 203 MiB, and 291 MiB with TLS |
+| Sends such a header without its end | 567 MiB | 225 MiB |
 
 **Fix.** A header above 4 KiB leases its size from 24 MiB while it is read, or at its connection's first valid token, and else gets 429. Connections without a token keep their own limit, so they cannot exhaust this one.
 A write that blocks outside a slot or an upload takes one of 512 slots, from the write that has stalled longest. On a crowded server, readers now leave net/http between requests, as publishers do.
 
-**Wrong guess.** The 429 first waited 500 ms in the connection's goroutine, as the 431 does. Thousands of those kept 319 MiB with TLS. Now only the socket waits.
+Only the socket waits after that 429, and an idle connection leaves its next request in the socket until net/http takes it.
+
+**Measured.** The wait for the 429 in the connection's goroutine took the unfinished headers to 274 MiB. Reading the first byte of each idle connection took the run with TLS to 320 MiB, since TLS then buffers a whole record.
 
 **Tests.** `TestLargeHeadersShareALimit`, `TestUnreadResponsesWithoutASlotAreLimited`, `TestDetachedReaderLosesNoPipelinedRequest`.

@@ -2,12 +2,16 @@ package api
 
 import (
 	"context"
+	"errors"
 	"io"
 	"net"
 	"net/http"
+	"os"
 	"runtime"
 	"slices"
 	"time"
+
+	"github.com/hillcrest-clearing/quorate/internal/rawio"
 )
 
 // maxAttachedCount is the number of connections above which they leave net/http between requests.
@@ -95,12 +99,31 @@ func (l *resumeListener) resumeStream(stream *resumedStream, holder *connection)
 	}
 }
 
-// waitForRequest reads at least one byte into unread. Like net/http, it skips a few line ends after the previous body.
+// waitForRequest leaves the next request in the socket if it can, since TLS would keep a buffer for it while it waits for Accept.
 func (s *resumedStream) waitForRequest() error {
-	const maxLineEndSize = 4
-	if err := s.SetReadDeadline(time.Now().Add(idleTimeout)); err != nil {
-		return err
+	deadline := time.Now().Add(idleTimeout)
+	waiter, canWait := s.holder.raw.(rawio.InputWaiter)
+	if canWait {
+		_ = s.SetReadDeadline(processStart) // The reads return only buffered bytes. A closed connection fails them.
+		if err := s.skipLineEnds(); !errors.Is(err, os.ErrDeadlineExceeded) {
+			return err
+		}
 	}
+	if err := s.SetReadDeadline(deadline); err != nil {
+		return err
+	} else if !canWait {
+		return s.skipLineEnds()
+	}
+	if waiter.WaitForInput(); time.Now().After(deadline) {
+		return os.ErrDeadlineExceeded
+	}
+	s.mustSkipLineEnds = true
+	return nil
+}
+
+// skipLineEnds reads at least one byte into unread. Like net/http, it skips a few line ends after the previous body.
+func (s *resumedStream) skipLineEnds() error {
+	const maxLineEndSize = 4
 	first := make([]byte, 1)
 	for skippedSize := 0; ; skippedSize++ {
 		if _, err := io.ReadFull(s, first); err != nil {

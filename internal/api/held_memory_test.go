@@ -136,7 +136,8 @@ func TestRosterResponsesInProgressShareTheirBody(t *testing.T) {
 
 func TestLargeHeadersShareALimit(t *testing.T) {
 	formatRequest := func(headerSize int) string {
-		return formatPublish("/v1/bulletins", "X-Padding: "+strings.Repeat("x", headerSize)+"\r\n", `{"body":"`+strings.Repeat("y", 9000)+`"}`)
+		padding := "X-Padding: " + strings.Repeat("x", headerSize) + "\r\n"
+		return formatPublish("/v1/bulletins", padding, `{"body":"`+strings.Repeat("y", 9000)+`"}`)
 	}
 	for _, hasTLS := range []bool{false, true} {
 		for _, isFirstRequest := range []bool{false, true} {

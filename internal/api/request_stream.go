@@ -21,6 +21,8 @@ type resumedStream struct {
 	holder *connection
 	// unread has been read from duplexStream, but not by net/http.
 	unread []byte
+	// mustSkipLineEnds is true from a wait of waitForRequest until the next Read.
+	mustSkipLineEnds bool
 	// logger is nil unless a TLS handshake is due. net/http does that only for a *tls.Conn.
 	logger *slog.Logger
 }
@@ -34,12 +36,19 @@ func newStream(holder *connection, tlsConfig *tls.Config, logger *slog.Logger) *
 }
 
 func (s *resumedStream) Read(buffer []byte) (size int, err error) {
+	if s.mustSkipLineEnds {
+		s.mustSkipLineEnds = false
+		if err := s.skipLineEnds(); err != nil {
+			return 0, err
+		}
+	}
 	header := &s.holder.header
 	if header.isRefused || s.logger != nil && !s.completeHandshake() {
 		return 0, io.EOF
 	} else if header.lineCount == maxHeaderLineCount {
 		return 0, header.refuseRequest(s.holder.raw)
-	} else if header.computeLimit != nil {
+	}
+	if header.computeLimit != nil {
 		// net/http asks for more only if all that it has belongs to the header.
 		if !s.holder.coverHeader() {
 			return 0, s.refuseOverload()

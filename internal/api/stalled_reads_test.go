@@ -41,6 +41,7 @@ func (f *fixture) newSocketlessClient() func(line string, beforeWrite func(size 
 	return func(line string, beforeWrite func(size int)) int {
 		request, response := f.newRequest(line, http.NoBody), observedResponse{httptest.NewRecorder(), beforeWrite}
 		ctx := context.WithValue(request.Context(), connectionKey{}, &connection{isAuthenticated: true})
+		request.Close = true // There is no socket to detach.
 		router.ServeHTTP(response, request.WithContext(ctx))
 		return response.Code
 	}
