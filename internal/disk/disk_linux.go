@@ -66,3 +66,12 @@ func FreeBlocks(file File, offset, size int64) error {
 	}
 	return os.NewSyscallError("fallocate", err)
 }
+
+// GetAllocatedSize returns the size of info without its holes, as far as they are known.
+func GetAllocatedSize(info fs.FileInfo) int64 {
+	const blockSize = 512
+	if status, isKnown := info.Sys().(*syscall.Stat_t); isKnown {
+		return min(info.Size(), status.Blocks*blockSize)
+	}
+	return info.Size()
+}

@@ -28,3 +28,6 @@ func GetChangeTime(info fs.FileInfo) time.Time { return info.ModTime() }
 
 // FreeBlocks does nothing on this system.
 func FreeBlocks(File, int64, int64) error { return nil }
+
+// GetAllocatedSize returns the size of info on this system.
+func GetAllocatedSize(info fs.FileInfo) int64 { return info.Size() }

@@ -12,8 +12,11 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/hillcrest-clearing/quorate/evidence"
 	"github.com/hillcrest-clearing/quorate/internal/checkpoint"
+	"github.com/hillcrest-clearing/quorate/internal/disk"
 	"github.com/hillcrest-clearing/quorate/internal/store"
 	"github.com/hillcrest-clearing/quorate/internal/testkit/knownbug"
 	"github.com/hillcrest-clearing/quorate/internal/wait"
@@ -141,16 +144,20 @@ func TestMissedEpochKeepsNoPreallocatedLog(t *testing.T) {
 	}
 	late := c.hosts[3]
 	c.restoreDisk(late, 1)
+	directory := late.settings.DataDirectory
+	_, err := vfs.Clone(late.disk, vfs.Default, directory, directory) // Only a real file has holes.
+	c.requireNoError(err)
+	late.disk = vfs.Default
 	c.startNode(late)
 	c.waitUntil("the links of epoch 1", late.history.HasClosedEpochs)
-	knownbug.ExpectFailure(t, "K364", c.checkProgress("logs of at most 1 MiB for the 3 bulletins of epoch 1", func() bool {
+	c.requireNoError(c.checkProgress("logs of at most 1 MiB for the 3 bulletins of epoch 1", func() bool {
 		names, err := late.disk.List(late.settings.DataDirectory)
 		c.requireNoError(err)
 		var size int64
 		for _, name := range names {
 			info, err := late.disk.Stat(filepath.Join(late.settings.DataDirectory, name))
 			if err == nil && strings.HasPrefix(name, "log-") {
-				size += info.Size()
+				size += disk.GetAllocatedSize(info)
 			}
 		}
 		return size <= maxLogBytes

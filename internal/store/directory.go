@@ -128,7 +128,7 @@ func (d directory) measureFiles(prefixes ...string) (size int64) {
 	names, _ := d.listFiles(prefixes...) // A failed listing is empty.
 	for _, name := range names {
 		if info, err := d.fs.Stat(d.getPath(name)); err == nil {
-			size += info.Size()
+			size += disk.GetAllocatedSize(info)
 		}
 	}
 	return size

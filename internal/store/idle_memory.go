@@ -1,8 +1,9 @@
 package store
 
 // ReleaseBuffers frees the memory that only further commits need, after a checkpoint of what the last ones have appended.
-// The store stays writable. It does no I/O unless a link was delivered since the last checkpoint.
+// It also frees the preallocated blocks of the log. The store stays writable. A repeated call writes nothing.
 func (s *Store) ReleaseBuffers() {
+	s.startUnusedLog()
 	s.pauseCommits()
 	defer s.commitMutex.Unlock()
 	writer, err := s.getWriter()
@@ -15,6 +16,9 @@ func (s *Store) ReleaseBuffers() {
 	// A checkpoint in the background may have emptied the memtable, and not yet the buffers.
 	writer.manifestMutex.Lock()
 	defer writer.manifestMutex.Unlock()
+	if _, offset, _ := writer.log.GetPosition(); offset > 0 && writer.log.HasUnusedBlocks() {
+		_ = writer.log.FreeUnusedBlocks() // After a failure, the next call tries again.
+	}
 	a := writer.archive
 	writer.log.ReleaseBuffers()
 	a.records.releaseBuffer()
@@ -24,5 +28,18 @@ func (s *Store) ReleaseBuffers() {
 	a.encoder = a.newEncoder()
 	for _, run := range a.runs {
 		run.ReleaseFilter()
+	}
+}
+
+// startUnusedLog commits an empty frame if only the lack of one prevents FreeUnusedBlocks.
+func (s *Store) startUnusedLog() {
+	s.commitMutex.Lock()
+	isDue := false
+	if writer, err := s.loadWriter(); err == nil {
+		_, offset, _ := writer.log.GetPosition()
+		isDue = offset == 0 && writer.log.HasUnusedBlocks()
+	}
+	if s.commitMutex.Unlock(); isDue {
+		_ = s.Commit(nil) // Stats.WriteError reports it.
 	}
 }

@@ -1,10 +1,13 @@
 package store
 
 import (
+	"cmp"
 	"slices"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/hillcrest-clearing/quorate/internal/disk"
 )
 
 func TestStoreStaysIntactAfterItReleasesItsBuffers(t *testing.T) {
@@ -46,4 +49,30 @@ func measureBuffer(file *appendFile) int {
 	file.bufferMutex.Lock()
 	defer file.bufferMutex.Unlock()
 	return cap(file.buffer)
+}
+
+func TestStoreFreesTheUnusedBlocksOfItsLog(t *testing.T) {
+	t.Parallel()
+	const maxLogBytes = 1 << 20
+	load, options := newWorkload(1), newTestOptions(nil)
+	options.FS, options.Directory = disk.OS, t.TempDir()
+	var lineage uint64
+	// A restart starts a generation without a frame. The last one checks the commits that follow a release.
+	for _, commitCount := range []int{3, 0, 0, 2, 0} {
+		store, err := Open(options)
+		requireNoError(t, err)
+		t.Cleanup(func() { store.Close() })
+		requireIntact(t, store, recoverModel(t, store, load.model))
+		if lineage = cmp.Or(lineage, store.GetVersion().Lineage); store.GetVersion().Lineage != lineage {
+			t.Fatal("the lineage has changed, as after a loss of commits")
+		}
+		load.commitWithoutSnapshots(t, store, commitCount)
+		waitUntil(t, "the spare file is prepared", store.writer.Load().log.IsSpareReady)
+		store.ReleaseBuffers()
+		if size := store.GetStats().LogBytes; size > maxLogBytes {
+			t.Fatalf("the log takes %d bytes, expected at most %d", size, maxLogBytes)
+		}
+		load.commitWithoutSnapshots(t, store, commitCount)
+		requireNoError(t, store.Close())
+	}
 }
