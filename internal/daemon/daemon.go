@@ -25,7 +25,7 @@ type Environment = node.Environment
 // Run serves until ctx ends, and then returns nil. It returns a *staging.DueError if another program must take over.
 func Run(ctx context.Context, settings *config.Node, environment Environment) error {
 	tuneRuntime(settings.Roster.GetMemberCount())
-	environment.AddProcessors = addProcessors
+	environment.AddProcessors, environment.WaitForMemory = addProcessors, new(garbageLimiter).waitForMemory
 	environment.Counter = cmp.Or(environment.Counter, counter.NewRaw())
 	if environment.Logger == nil {
 		log := NewLogWriter(os.Stderr)

@@ -51,8 +51,9 @@ type Environment struct {
 	WrapNetwork func(settings *config.Node, send SendFunc, handle HandleFunc) (SendFunc, HandleFunc)
 	// TimeFileMachine has the clocks of time_file. It is nil for the operating system's.
 	TimeFileMachine *timefile.Machine
-	// AddProcessors is that of store.Adoption.
+	// AddProcessors and WaitForMemory are those of store.Adoption.
 	AddProcessors func() (restore func())
+	WaitForMemory func()
 	// HandleOpen, if not nil, gets each opened Service before that runs.
 	HandleOpen func(*Service)
 }

@@ -62,7 +62,7 @@ func (n *Node) listAwaitedPeers() (peers []int) {
 func (n *Node) newAdoption(part *history.Part) store.Adoption {
 	adoption := store.Adoption{
 		Now: evidence.Time(time.Now().UnixNano()), AddProcessors: n.service.environment.AddProcessors,
-		WaitsForAccess: n.superblock.IsCopy(), IsGroupIntact: n.isGroupIntact,
+		WaitsForAccess: n.superblock.IsCopy(), IsGroupIntact: n.isGroupIntact, WaitForMemory: n.service.environment.WaitForMemory,
 		IsOnBranch: func(ctx context.Context, links []evidence.Delivery) bool { return n.isOnBranch(ctx, part, links) },
 	}
 	if n.pinLogs[part.File.Roster.Epoch].RequiresProofs() {

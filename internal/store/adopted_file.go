@@ -34,17 +34,24 @@ type adoptedFile struct {
 }
 
 // readLinks verifies the file and indexes its links, at once. It returns the error of the write of a run.
-func (f *adoptedFile) readLinks(ctx context.Context, a *archive) (writeError error) {
+func (f *adoptedFile) readLinks(ctx context.Context, a *archive, waitForMemory func()) (writeError error) {
+	const pacingSize, linkOverhead = 512 << 10, 512
+	readSize := 0
 	f.firstLinks, f.lastLinks, f.minLatest = map[int]evidence.Delivery{}, map[int]evidence.Delivery{}, math.MaxInt64
 	var verification sync.WaitGroup
 	var evidenceError error
-	verification.Go(func() { evidenceError = a.periodFiles.VerifyFile(ctx, f.File) })
+	verification.Go(func() { evidenceError = a.periodFiles.VerifyPacedFile(ctx, f.File, waitForMemory) })
 	table, unreviewed := index.NewMemtable(), []evidence.Delivery{}
 	f.invalidity = a.periodFiles.CheckFile(f.File, func(ordinal uint64, link evidence.Delivery) error {
 		if err := f.addLink(link); err != nil {
 			return periodfile.MarkInvalid(err)
 		}
-		f.rows = append(f.rows, a.indexLink(table, newLinkRecord(ordinal, link), removedOffset))
+		record := newLinkRecord(ordinal, link)
+		if readSize += linkOverhead + len(record.content); readSize >= pacingSize {
+			readSize = 0
+			waitForMemory()
+		}
+		f.rows = append(f.rows, a.indexLink(table, record, removedOffset))
 		if table.CountEntries() >= a.tuning.maxMemtableCount || ordinal+1 == f.End {
 			var run *index.Run
 			if run, writeError = a.runFiles.WriteRun(ordinal+1, table); writeError != nil {

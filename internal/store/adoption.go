@@ -41,6 +41,8 @@ type Adoption struct {
 	IsGroupIntact func() bool
 	// AddProcessors, if not nil, is called before files are verified, and its result afterwards.
 	AddProcessors func() (restore func())
+	// WaitForMemory, if not nil, is called concurrently by the readers of those files, about once for each segment.
+	WaitForMemory func()
 	// Fetch supplies the links between two files, if there are Ends. Otherwise the adoption ends at the first gap.
 	Fetch FetchFunc
 	// readEndDigest is nil, or returns the digest that Ends lacks for sender.
@@ -52,6 +54,12 @@ func (a *Adoption) selectProven(ctx context.Context, links []evidence.Delivery) 
 		return links
 	}
 	return a.SelectProven(ctx, links)
+}
+
+func (a *Adoption) waitForMemory() {
+	if a.WaitForMemory != nil {
+		a.WaitForMemory()
+	}
 }
 
 // computeEndOrdinal returns the greatest link count that Ends allows.
@@ -268,7 +276,7 @@ func (d *adopter) adoptFiles(ctx context.Context, candidates []periodfile.File) 
 			break
 		}
 		added := &adoptedFile{File: candidates[index]}
-		workers.Go(func() { added.failure = added.readLinks(ctx, a) })
+		workers.Go(func() { added.failure = added.readLinks(ctx, a, d.waitForMemory) })
 		batch, next = append(batch, added), added.End
 	}
 	workers.Wait()

@@ -3,17 +3,15 @@ package main
 import (
 	"bytes"
 	"flag"
-	"fmt"
 	"regexp"
 	"strconv"
 	"strings"
 	"testing"
 
 	"github.com/hillcrest-clearing/quorate/evidence"
-	"github.com/hillcrest-clearing/quorate/internal/testkit/knownbug"
 )
 
-var adoptedBulletinCount = flag.String("adopted-bulletins", "7000", "size of the history that a test adopts; K251 occurred with 10000000")
+var adoptedBulletinCount = flag.String("adopted-bulletins", "7000", "size of the history that a test adopts")
 
 // runBenchmark returns the table.
 func runBenchmark(t *testing.T, arguments ...string) string {
@@ -35,11 +33,9 @@ func TestAdoptionFitsTheMemoryLimit(t *testing.T) {
 	if match == nil {
 		t.Fatalf("the table lacks the peak RSS:\n%s", output)
 	}
-	var violation error
 	if mebibyteCount, err := strconv.Atoi(match[1]); err != nil || mebibyteCount > 256 {
-		violation = fmt.Errorf("the peak RSS is %s MiB, expected at most 256", match[1])
+		t.Errorf("the peak RSS is %s MiB, expected at most 256", match[1])
 	}
-	knownbug.ReportRace(t, "K251", violation)
 }
 
 func TestSmallHistoryPassesEveryCheck(t *testing.T) {

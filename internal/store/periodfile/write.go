@@ -115,6 +115,26 @@ func (d *Directory) VerifyFile(ctx context.Context, file File) error {
 	return d.verifyExport(ctx, d.getFilePath(file))
 }
 
+// VerifyPacedFile is VerifyFile that calls beforeRead before each read of file.
+func (d *Directory) VerifyPacedFile(ctx context.Context, file File, beforeRead func()) error {
+	if file.IsLoss() {
+		return nil
+	}
+	return d.readFromDisk(ctx, d.getFilePath(file), func(input io.Reader) error {
+		return d.roster.VerifyArchive(pacedReader{input, beforeRead}, nil)
+	})
+}
+
+type pacedReader struct {
+	input      io.Reader
+	beforeRead func()
+}
+
+func (r pacedReader) Read(data []byte) (int, error) {
+	r.beforeRead()
+	return r.input.Read(data)
+}
+
 func (d *Directory) installFile(path string, file File, existing []File) error {
 	defer func() {
 		d.replaceMutex.Lock() // A read with an earlier listing would otherwise cache an index that hides file.
