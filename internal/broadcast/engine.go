@@ -10,6 +10,7 @@ import (
 	"github.com/hillcrest-clearing/quorate/internal/broadcast/local"
 	"github.com/hillcrest-clearing/quorate/internal/broadcast/sender"
 	"github.com/hillcrest-clearing/quorate/internal/durable"
+	"github.com/hillcrest-clearing/quorate/internal/offload"
 	"github.com/hillcrest-clearing/quorate/internal/wire"
 )
 
@@ -58,6 +59,10 @@ type Config struct {
 	SequenceFloor uint64
 	// SkippedPeers are the members for whose backups a restored group does not wait.
 	SkippedPeers []int
+	// OffloadPool, unless it is nil, takes the locks beyond MaxResidentBytes, for which 0 selects the default. The messages,
+	// writes and Chains of the Engine can then have its stubs.
+	OffloadPool      *offload.Pool
+	MaxResidentBytes int64
 	// ForcesCollectors makes a small group poll as a large one does. It is slower there, and lets tests cover more schedules.
 	ForcesCollectors bool
 }

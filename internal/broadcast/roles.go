@@ -1,6 +1,7 @@
 package broadcast
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/hillcrest-clearing/quorate/evidence"
@@ -50,6 +51,7 @@ type roles struct {
 func newRoles(config Config, heads []evidence.Head, locks durable.Locks, now Now) *roles {
 	member, writes := local.NewMember(config.Roster, config.Self, config.Signer, config.Seed, now), commit.NewQueue()
 	member.VoterState, member.SequenceFloor = config.VoterState, config.SequenceFloor
+	member.OffloadPool, member.MaxResidentBytes = config.OffloadPool, cmp.Or(config.MaxResidentBytes, member.MaxResidentBytes)
 	r := &roles{member: member, writes: writes, hasDuplicateKey: make([]bool, len(heads)), isSealed: !config.Roster.IsTwoPhase()}
 	r.state = voter.NewState(member, writes, heads, locks.Equivocations)
 	r.ledger = voter.NewLedger(r.state, r)
@@ -100,6 +102,7 @@ func newRoles(config Config, heads []evidence.Head, locks durable.Locks, now Now
 	r.sender = sender.New(member, writes, sender.Ports{Chains: r.state, Election: r.election, Relay: r.relay})
 	r.ledger.RestoreLocks(locks.Certified)
 	r.sequencer.FinishInput()
+	r.ledger.OffloadLocks()
 	return r
 }
 
@@ -374,4 +377,5 @@ func (r *roles) finishInput() {
 	if r.relay.Run() != nil {
 		r.election.HandleBlock(r.member.Self)
 	}
+	r.ledger.OffloadLocks()
 }

@@ -10,6 +10,7 @@ import (
 	"strings"
 
 	"github.com/hillcrest-clearing/quorate/evidence"
+	"github.com/hillcrest-clearing/quorate/internal/broadcast/chain"
 	"github.com/hillcrest-clearing/quorate/internal/codec"
 	"github.com/hillcrest-clearing/quorate/internal/textfile"
 	"github.com/hillcrest-clearing/quorate/internal/wire"
@@ -21,6 +22,8 @@ const (
 	PreparedLinksName = "prepared-links"
 	// inheritedLocksName is that of such a file of the third release, in the directory of epoch 1.
 	inheritedLocksName = "inherited-locks"
+	// preparedFileSize is the size from which such a file ends with the links of its last sender.
+	preparedFileSize = 8 << 20
 )
 
 // listPreparedFiles returns their paths, oldest first. The first may not exist.
@@ -40,6 +43,25 @@ func (p *Part) listPreparedFiles() ([]string, error) {
 
 // StorePreparedLinks keeps links, ancestors first, until p is closed and has the closing's links. Calls must not overlap.
 func (p *Part) StorePreparedLinks(links []evidence.Delivery) error {
+	var start int
+	var size int64
+	for index, link := range links {
+		size += chain.EstimateSize(link)
+		if end := index + 1; end == len(links) || size >= preparedFileSize && links[end].Ready.Sender != link.Ready.Sender {
+			if err := p.storePreparedFile(links[start:end]); err != nil {
+				return err
+			}
+			start, size = end, 0
+		}
+	}
+	return nil
+}
+
+func (p *Part) storePreparedFile(links []evidence.Delivery) error {
+	links, err := p.Store.GetOffloadPool().LoadLinks(links)
+	if err != nil {
+		return err
+	}
 	paths, err := p.listPreparedFiles()
 	if err != nil {
 		return err
@@ -72,7 +94,7 @@ func (p *Part) collectClosingLinks(stored []evidence.Delivery) (map[evidence.Dig
 		if err != nil && !errors.Is(err, fs.ErrNotExist) && p.logger != nil {
 			p.logger.Error("cannot read the links of a prepared closing: the node fetches them from its peers", "path", path, "error", err)
 		}
-		collect(links)
+		collect(p.Store.GetOffloadPool().OffloadLinks(links))
 	}
 	collect(stored)
 	return found, nil
@@ -98,7 +120,7 @@ func readPreparedLinks(roster *evidence.Roster, path string) ([]evidence.Deliver
 // removeEchoCertificates changes and returns links. A link off the closing's chain can have one, and no store delivers with one.
 func removeEchoCertificates(roster *evidence.Roster, links []evidence.Delivery) []evidence.Delivery {
 	for index, link := range links {
-		if !roster.IsCertified(link) {
+		if roster.IsTwoPhase() && !roster.IsConfirmed(link) {
 			links[index].Certificate = nil
 		}
 	}

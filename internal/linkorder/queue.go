@@ -119,7 +119,7 @@ func (q *Queue) HasDenials() bool { return len(q.isDenied) > 0 }
 func (q *Queue) countLink(link evidence.Delivery, sign int) {
 	size := entriesSize
 	if batch := link.GetBatch(); batch != nil {
-		size += len(batch.Payload)
+		size += max(len(batch.Payload), int(batch.Size)) // An offloaded payload counts too.
 	}
 	q.chains[link.Ready.Sender].size += int64(sign * size)
 	for _, certificate := range [...]*evidence.Certificate{link.Echo, link.Certificate} {

@@ -8,6 +8,7 @@ import (
 
 	"github.com/hillcrest-clearing/quorate/evidence"
 	"github.com/hillcrest-clearing/quorate/internal/config"
+	"github.com/hillcrest-clearing/quorate/internal/store"
 	"github.com/hillcrest-clearing/quorate/internal/testkit/testroster"
 )
 
@@ -18,7 +19,8 @@ func TestLaterBallotDoesNotWriteAbandonedLocksAgain(t *testing.T) {
 	group, heads, settings := testroster.NewGroup(4), make([]evidence.Head, 4), &config.Node{}
 	settings.DataDirectory = t.TempDir()
 	locks := group.Deliver(heads, now, group.SignOpening(0, 1, heads[0]))
-	d := &closerDriver{node: &Node{settings: settings, roster: group.Roster, logger: slog.New(slog.DiscardHandler)}}
+	node := &Node{settings: settings, roster: group.Roster, store: new(store.Store), logger: slog.New(slog.DiscardHandler)}
+	d := &closerDriver{node: node}
 	for expectedCount := 1; expectedCount <= 2; expectedCount++ {
 		head := locks[len(locks)-1].GetHead()
 		heads[0] = head

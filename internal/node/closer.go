@@ -101,7 +101,11 @@ func (d *closerDriver) keepAbandonedLocks(locks []evidence.Delivery) bool {
 	if slices.Contains(d.keptTips, tip) {
 		return true
 	}
-	path, err := reconfig.Unretained{DataDirectory: d.node.settings.DataDirectory}.WriteLocks(d.node.roster, locks)
+	var path string
+	locks, err := d.node.store.GetOffloadPool().LoadLinks(locks)
+	if err == nil {
+		path, err = reconfig.Unretained{DataDirectory: d.node.settings.DataDirectory}.WriteLocks(d.node.roster, locks)
+	}
 	if err != nil {
 		d.node.logger.Error("cannot keep the unconfirmed bulletins that a recovery gives up: the node does not vote for it", "error", err)
 	} else if d.keptTips = append(d.keptTips, tip); path != "" {
@@ -170,6 +174,14 @@ func (d *closerDriver) storeReport() bool {
 
 func (d *closerDriver) sendMessages(messages []epoch.Outgoing) {
 	for _, outgoing := range messages {
+		if reply, isReply := outgoing.Message.(*epoch.LockReply); isReply {
+			locks, err := d.node.store.GetOffloadPool().LoadLinks(reply.Locks)
+			if err != nil {
+				d.node.logger.Error("a message with locks is not sent", "error", err)
+				continue
+			}
+			outgoing.Message = &epoch.LockReply{Locks: locks}
+		}
 		data := outgoing.Message.Append(nil)
 		for peer := range d.node.roster.Members {
 			if peer == outgoing.To || outgoing.To == epoch.AllPeers && peer != d.node.self {
@@ -190,10 +202,14 @@ func (d *closerDriver) handleMessage(peer int, data []byte) error {
 	if err != nil {
 		return err
 	}
-	if reply, isReply := message.(*epoch.LockReply); isReply && d.node.roster.IsTwoPhase() {
-		d.node.driver.applyInput(func(engine *broadcast.Engine, now broadcast.Now) {
-			engine.Step(now, peer, &wire.Supply{Purpose: wire.PurposePush, Locks: reply.Locks})
-		})
+	if reply, isReply := message.(*epoch.LockReply); isReply {
+		// The closer can keep two chains of each sender besides that of the engine.
+		reply.Locks = d.node.store.GetOffloadPool().OffloadLinks(reply.Locks)
+		if d.node.roster.IsTwoPhase() {
+			d.node.driver.applyInput(func(engine *broadcast.Engine, now broadcast.Now) {
+				engine.Step(now, peer, &wire.Supply{Purpose: wire.PurposePush, Locks: reply.Locks})
+			})
+		}
 	}
 	var isSealed bool
 	isStored := d.applyInput(func(closer *epoch.Closer, now epoch.Now) {

@@ -69,7 +69,7 @@ func (n *Node) runEngine(ctx context.Context, intactHeads map[int]evidence.Head)
 	config := broadcast.Config{
 		Roster: n.roster, Self: n.self, Signer: n.driver.key, Lottery: election.NewLottery(n.roster, n.self, n.driver.key),
 		VoterState: n.getVoterState(), IsCopy: n.superblock.IsCopy(), SkippedPeers: n.listSkippedPeers(),
-		SequenceFloor: n.history.ListParts()[n.roster.Epoch-1].File.GetSequenceFloor(),
+		SequenceFloor: n.history.ListParts()[n.roster.Epoch-1].File.GetSequenceFloor(), OffloadPool: n.store.GetOffloadPool(),
 	}
 	if config.VoterState == wire.VoterRestored {
 		n.logger.Warn("data_dir may lack votes of this member, and counts as restored until the rejoin", "is_copy", config.IsCopy)

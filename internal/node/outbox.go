@@ -52,6 +52,11 @@ func (n *Node) sendMessage(to int, message wire.Message, buffer []byte) []byte {
 	if path == admission.Dropped {
 		return buffer
 	}
+	message, err := n.store.GetOffloadPool().LoadMessage(message)
+	if err != nil { // The next snapshot fails too, and the recovery restores the lock from the log.
+		n.logger.Error("a message with locks is not sent", "error", err)
+		return buffer
+	}
 	if block, isBlock := message.(*wire.Block); isBlock {
 		n.verifier.ExpectVotes(block.Digest)
 	}

@@ -2,6 +2,7 @@ package store
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -10,6 +11,7 @@ import (
 	"github.com/hillcrest-clearing/quorate/internal/store/index"
 
 	"github.com/hillcrest-clearing/quorate/evidence"
+	"github.com/hillcrest-clearing/quorate/internal/offload"
 	"github.com/hillcrest-clearing/quorate/internal/store/periodfile"
 )
 
@@ -43,8 +45,12 @@ type archive struct {
 	// lacksLastFrame is true if the links of the last log frame are omitted, since it may not be synced.
 	lacksLastFrame bool
 	releases       releaseCache
+	// loadFailure is nil until a stub could not be appended. The archive then takes no further link, and its writer has failed.
+	loadFailure atomic.Pointer[error]
+	// hasWriter is true once the archive may write its buffer.
+	hasWriter atomic.Bool
 
-	// mutex guards the fields below. Nobody does I/O while holding it. progress.base and progress.salts need no lock.
+	// mutex guards the fields below. Only loadDelivery does I/O while holding it. progress.base and progress.salts need no lock.
 	mutex    sync.RWMutex
 	encoder  *archiveEncoder
 	progress progress
@@ -101,6 +107,10 @@ func (a *archive) appendDeliveries(deliveries []evidence.Delivery) {
 	defer a.mutex.Unlock()
 	a.markUnreviewed(deliveries)
 	for _, delivery := range deliveries {
+		delivery, isLoaded := a.loadDelivery(delivery)
+		if !isLoaded {
+			break
+		}
 		record, offset := a.encoder.appendLink(recordLink, a.progress.linkCount, delivery)
 		row := a.indexLink(a.memtables[len(a.memtables)-1], record, offset)
 		a.appendRow(&row)
@@ -108,6 +118,22 @@ func (a *archive) appendDeliveries(deliveries []evidence.Delivery) {
 		a.progress.timeFloor = max(a.progress.timeFloor, delivery.Stamp.Earliest)
 	}
 	a.progress.archiveSize, _ = a.records.getSizes()
+}
+
+// loadDelivery returns delivery without stubs, or sets loadFailure. One commit can deliver
+// all locks, and no read may see a part of a run, so it also keeps the buffer within its limit.
+func (a *archive) loadDelivery(delivery evidence.Delivery) (_ evidence.Delivery, isLoaded bool) {
+	if hasFailed := a.loadFailure.Load() != nil; hasFailed || !offload.HasStub(delivery) {
+		return delivery, !hasFailed
+	}
+	delivery, err := a.pool.LoadLink(delivery)
+	if _, bufferSize := a.records.getSizes(); err == nil && a.hasWriter.Load() && bufferSize >= a.tuning.maxBufferSize/4 {
+		err = a.records.flushBuffer()
+	}
+	if err != nil {
+		a.loadFailure.Store(new(fmt.Errorf("append an offloaded link in %s: %w", a.directory.path, err)))
+	}
+	return delivery, err == nil
 }
 
 // appendRow adds next, the row of the next ordinal, to the file and the progress. The caller holds mutex.

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/hillcrest-clearing/quorate/evidence"
+	"github.com/hillcrest-clearing/quorate/internal/offload"
 )
 
 // headTracker follows the heads through deliveries that are not appended yet.
@@ -68,7 +69,9 @@ func (a *archive) checkWrites(t headTracker, writes []Write) error {
 
 // checkEvidence refuses a certificate that does not prove the delivery of its link, such as the echo certificate of a lock.
 func (a *archive) checkEvidence(delivery evidence.Delivery) error {
-	if delivery.Certificate != nil && !a.roster.IsCertified(delivery) {
+	// Each certificate of a three-phase lock is a ready certificate.
+	isReadyStub := !a.roster.IsTwoPhase() && offload.IsStubCertificate(delivery.Certificate)
+	if delivery.Certificate != nil && !isReadyStub && !a.roster.IsCertified(delivery) {
 		return fmt.Errorf("certificate %s does not prove the delivery of the link at height %d of sender %d",
 			delivery.Certificate.Digest, delivery.Ready.Height, delivery.Ready.Sender)
 	}

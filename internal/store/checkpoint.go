@@ -19,6 +19,14 @@ func (w *writer) startWriteback() error {
 	return w.performWrite("write archive", w.archive.records.startWriteback)
 }
 
+// isCheckpointOverdue bounds the deliveries that a replay buffers. Large locks lengthen a generation of the log.
+func (w *writer) isCheckpointOverdue() bool {
+	w.manifestMutex.Lock()
+	defer w.manifestMutex.Unlock()
+	size, _ := w.archive.records.getSizes()
+	return size-w.manifest.archiveSize > maxReplaySize
+}
+
 // runCheckpoints does the background writes of the archive and the log, starting in generation.
 func (w *writer) runCheckpoints(ctx context.Context, generation uint64) {
 	PrepareSpare := func() error {
@@ -29,7 +37,11 @@ func (w *writer) runCheckpoints(ctx context.Context, generation uint64) {
 		case <-ctx.Done():
 			return
 		case <-w.flushRequests:
-			err = w.startWriteback()
+			if w.isCheckpointOverdue() {
+				err = w.writeCheckpoint(nil)
+			} else {
+				err = w.startWriteback()
+			}
 		case next := <-w.rotations:
 			generation = next.Generation
 			if err = w.writeCheckpoint(next); err == nil {

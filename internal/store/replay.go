@@ -1,6 +1,7 @@
 package store
 
 import (
+	"errors"
 	"fmt"
 	"io"
 	"math"
@@ -11,10 +12,14 @@ import (
 
 	"github.com/hillcrest-clearing/quorate/evidence"
 	"github.com/hillcrest-clearing/quorate/internal/durable"
+	"github.com/hillcrest-clearing/quorate/internal/offload"
 )
 
 // unknownFrameIndex is the end of the log for a new process, which has only the sync mark as a lower bound.
 const unknownFrameIndex = math.MaxUint64
+
+// maxReplaySize bounds both the archive above the last checkpoint, and the frames whose objects a replay keeps in memory.
+const maxReplaySize = 32 << 20
 
 // replay applies the snapshot and the log to the archive of a manifest. It writes nothing to disk.
 type replay struct {
@@ -41,6 +46,7 @@ type replay struct {
 // refetches the deliveries, and rejoins for the locks.
 func replayLog(archive *archive, start logStart, endIndex uint64) (*replayResult, error) {
 	r := &replay{archive: archive, decoder: wal.NewDecoder(archive.roster), maxGeneration: start.generation}
+	r.decoder.SetOffloadPool(archive.pool, maxReplaySize)
 	if err := r.applyFile(snapshotPrefix, snapshotDomain, start.generation, start.snapshotFrameCount); err != nil {
 		return nil, err
 	}
@@ -61,7 +67,9 @@ func replayLog(archive *archive, start logStart, endIndex uint64) (*replayResult
 	}
 	r.lostCount += syncedIndex - min(syncedIndex, r.nextIndex)
 	r.locks = archive.dropSettledLocks(r.locks)
-	if err := r.loadOffloadedLinks(); err != nil {
+	if failure := archive.loadFailure.Load(); failure != nil {
+		return nil, *failure
+	} else if err := errors.Join(r.loadOffloadedLinks(), r.loadConfirmations()); err != nil {
 		return nil, err
 	}
 	if r.lostCount > 0 {
@@ -79,7 +87,9 @@ func replayLog(archive *archive, start logStart, endIndex uint64) (*replayResult
 	isLogLost := start.firstFrameIndex > 0 && !r.hasLogFrame
 	return &replayResult{
 		// The sync mark must not vouch for a new frame.
-		Rotation:             &wal.Rotation{Generation: generation, FirstFrameIndex: max(r.nextIndex, syncedIndex), Locks: r.locks},
+		Rotation: &wal.Rotation{
+			Generation: generation, FirstFrameIndex: max(r.nextIndex, syncedIndex), Locks: r.locks, Pool: r.pool,
+		},
 		mayHaveUnsyncedLinks: r.hasNewLinks && r.nextIndex > syncedIndex, hasLostWrites: r.lostCount > 0 || isLogLost,
 	}, nil
 }
@@ -143,6 +153,20 @@ func (r *replay) appendLoggedLinks(deliveries []evidence.Delivery) {
 	for _, hole := range holes {
 		r.addDamage(hole)
 	}
+}
+
+// loadConfirmations replaces the stubs that the decoder has made of the confirmation certificates of held links.
+func (r *replay) loadConfirmations() (err error) {
+	for index, lock := range r.locks.Certified {
+		if !offload.IsStubCertificate(lock.Certificate) {
+			continue
+		} else if lock.Certificate, err = r.pool.LoadCertificate(lock.Certificate); err != nil {
+			return err
+		} else if r.roster.IsConfirmed(lock) {
+			r.locks.Certified[index] = lock
+		}
+	}
+	return nil
 }
 
 // dropSettledLocks removes from locks what the archive's heads have passed, and what later locks have replaced.

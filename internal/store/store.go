@@ -13,6 +13,7 @@ import (
 	"github.com/hillcrest-clearing/quorate/evidence"
 	"github.com/hillcrest-clearing/quorate/internal/disk"
 	"github.com/hillcrest-clearing/quorate/internal/durable"
+	"github.com/hillcrest-clearing/quorate/internal/offload"
 	"github.com/hillcrest-clearing/quorate/internal/ratelimit"
 	"github.com/hillcrest-clearing/quorate/internal/store/superblock"
 	"github.com/hillcrest-clearing/quorate/internal/timeslice"
@@ -71,6 +72,7 @@ type environment struct {
 	logger    *slog.Logger
 	tuning    tuning
 	scheduler *timeslice.Scheduler
+	pool      *offload.Pool
 
 	damage             damageTracker
 	damageLogLimit     ratelimit.Limiter
@@ -123,6 +125,8 @@ type Store struct {
 	// pendingAppend appends the deliveries of the last commit, and of all before it, to archive. It runs once.
 	pendingAppend atomic.Pointer[func()]
 
+	// scratchNameMutex is held while a file has scratchFileName.
+	scratchNameMutex sync.Mutex
 	// backfill belongs to the parent's FetchOlderLinks.
 	backfill backfill
 	suspects suspectLinks
@@ -151,7 +155,7 @@ func openStore(options Options, tuning tuning) (*Store, error) {
 		isCopy:             options.IsCopy,
 		retention:          retentionState{Retention: options.Retention}, omitsOlderLinks: options.OmitsOlderLinks, parent: options.parent,
 	}}
-	s.prepareWrites = options.PrepareWrites
+	s.prepareWrites, s.pool = options.PrepareWrites, offload.NewPool(s.roster, s.self, s.createUnnamedFile)
 	s.retention.isImportDue.Store(options.IsCopy)
 	s.pendingAppend.Store(new(func() {}))
 	// The directory of a later epoch can wait for a writable disk, since that of epoch 1 has the lock and shows that the path is right.
@@ -314,6 +318,9 @@ func (s *Store) getWriteError() error {
 	return err
 }
 
+// GetOffloadPool returns the pool whose stubs the locks of Recover can have, and the writes of Commit.
+func (s *Store) GetOffloadPool() *offload.Pool { return s.pool }
+
 // NeedsSnapshot reports whether the next write should have IsSnapshot, which lets the log rotate.
 func (s *Store) NeedsSnapshot() bool {
 	writer := s.writer.Load()
@@ -375,5 +382,6 @@ func (s *Store) Close() error {
 	s.deliveries.notifyWaiters()
 	err = errors.Join(err, s.archive.close())
 	s.archiveMutex.Unlock() // On a full disk, the older store calls readParentLink while it holds its commitMutex.
+	s.pool.Close()
 	return errors.Join(err, s.closeOlderStore(), s.releaseLock())
 }

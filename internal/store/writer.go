@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -104,6 +105,7 @@ func startWriter(archive *archive, loaded manifest, start *replayResult) (*write
 	}
 	ctx, cancel := context.WithCancel(context.Background())
 	w.log, w.cancel, w.manifest.hasSyncMark = log, cancel, true
+	archive.hasWriter.Store(true)
 	generation := start.Generation // The goroutine must not retain start.Locks.
 	w.background.Go(func() { w.runCheckpoints(ctx, generation) })
 	w.background.Go(func() { w.runCompactions(ctx) })
@@ -112,7 +114,7 @@ func startWriter(archive *archive, loaded manifest, start *replayResult) (*write
 
 // getFailure returns the first failed write's error, or nil.
 func (w *writer) getFailure() error {
-	if failure := w.failure.Load(); failure != nil {
+	if failure := cmp.Or(w.failure.Load(), w.archive.loadFailure.Load()); failure != nil {
 		return *failure
 	}
 	return nil

@@ -104,9 +104,20 @@ func (r *Report) ComputeDigest() evidence.Digest { return sha256.Sum256(appendRe
 
 // member count u32 | heights uvarint | count u32 | locked: sender u16, summary
 func appendReport(buffer []byte, report *Report) []byte {
-	buffer = codec.AppendList(buffer, report.Heights, codec.AppendUvarint)
-	return codec.AppendList(buffer, report.Locked, func(buffer []byte, locked SenderSummary) []byte {
+	return AppendSenderSummaries(codec.AppendList(buffer, report.Heights, codec.AppendUvarint), report.Locked)
+}
+
+// AppendSenderSummaries appends the encoding that summaries have in a Report.
+func AppendSenderSummaries(buffer []byte, summaries []SenderSummary) []byte {
+	return codec.AppendList(buffer, summaries, func(buffer []byte, locked SenderSummary) []byte {
 		return appendSummary(evidence.AppendMember(buffer, locked.Sender), locked.Summary)
+	})
+}
+
+// ReadSenderSummaries reads the encoding of AppendSenderSummaries.
+func ReadSenderSummaries(roster *evidence.Roster, reader *codec.Reader) []SenderSummary {
+	return codec.ReadList(reader, "summary", roster.GetMemberCount(), func() SenderSummary {
+		return SenderSummary{Sender: roster.ReadMember(reader), Summary: readSummary(reader)}
 	})
 }
 
@@ -149,16 +160,14 @@ func (m *Answer) readFields(roster *evidence.Roster, _ int, reader *codec.Reader
 	}
 	m.Heights = readPerMember(roster, reader, reader.ReadUvarint)
 	previous := -1
-	m.Locked = codec.ReadList(reader, "summary", roster.GetMemberCount(), func() SenderSummary {
-		sender := roster.ReadMember(reader)
-		summary := readSummary(reader)
-		if sender <= previous || m.Heights[sender] != 0 || len(summary.Tips) == 0 {
+	m.Locked = ReadSenderSummaries(roster, reader)
+	for _, summary := range m.Locked {
+		if reader.Err() == nil && (summary.Sender <= previous || m.Heights[summary.Sender] != 0 || len(summary.Tips) == 0) {
 			reader.Failf("summary of member %d follows member %d, expected ascending order, locks and one height",
-				sender, previous)
+				summary.Sender, previous)
 		}
-		previous = sender
-		return SenderSummary{Sender: sender, Summary: summary}
-	})
+		previous = summary.Sender
+	}
 }
 
 // LockRequest asks for a voter's current summary of Sender and for its locked links.

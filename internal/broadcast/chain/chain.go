@@ -56,6 +56,14 @@ func GetPayloadSize(entry evidence.Entry) int64 {
 	return 0
 }
 
+// StripPayload returns entry without a payload.
+func StripPayload(entry evidence.Entry) evidence.Entry {
+	if batch, isBatch := entry.(*evidence.Batch); isBatch {
+		return batch.StripPayload()
+	}
+	return entry
+}
+
 // SumPayloadSizes returns the payload size of links.
 func SumPayloadSizes(links []*evidence.Link) (size int64) {
 	for _, link := range links {

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/hillcrest-clearing/quorate/evidence"
+	"github.com/hillcrest-clearing/quorate/internal/offload"
 	"github.com/hillcrest-clearing/quorate/internal/wire"
 )
 
@@ -16,6 +17,9 @@ const AllPeers = -1
 
 // NoMember is the member index of a role that nobody has.
 const NoMember = -1
+
+// defaultMaxResidentBytes exceeds the blocks that a relay has in flight.
+const defaultMaxResidentBytes = 16 << 20
 
 // Outgoing is a message and its destination, which is never this member.
 type Outgoing struct {
@@ -51,6 +55,9 @@ type Member struct {
 	Random *rand.Rand
 	// SequenceFloor is that of the last recovery, in Roster's epoch or an earlier one.
 	SequenceFloor uint64
+	// OffloadPool, unless it is nil, takes the payloads and certificates of the locks beyond MaxResidentBytes.
+	OffloadPool      *offload.Pool
+	MaxResidentBytes int64
 	// ProcessID is random. It tells peers which messages come from the same start.
 	ProcessID uint64
 	// VoterState is wire.VoterRejoined once the member may vote. Until then it describes the data directory.
@@ -92,6 +99,7 @@ func NewMember(roster *evidence.Roster, self int, signer evidence.Signer, seed [
 	member := &Member{
 		Roster: roster, Self: self, Signer: signer, Random: rand.New(rand.NewChaCha8(seed)),
 		Timing: ComputeTiming(roster), Now: now, reachable: make([]bool, roster.GetMemberCount()),
+		MaxResidentBytes: defaultMaxResidentBytes,
 	}
 	member.ProcessID = member.Random.Uint64() & wire.MaxProcessID
 	member.SetReachable(self, true)

@@ -11,6 +11,7 @@ import (
 	"github.com/hillcrest-clearing/quorate/internal/broadcast/chain"
 	"github.com/hillcrest-clearing/quorate/internal/broadcast/commit"
 	"github.com/hillcrest-clearing/quorate/internal/broadcast/local"
+	"github.com/hillcrest-clearing/quorate/internal/offload"
 	"github.com/hillcrest-clearing/quorate/internal/wire"
 )
 
@@ -74,12 +75,13 @@ type answer struct {
 	state     wire.VoterState
 	// heights is wire.Report.Heights until this member has reached them all, and then nil.
 	heights []uint64
-	// summaries is in ascending order of sender.
+	// summaries is in ascending order of sender. pages has those of the further senders.
 	summaries []wire.SenderSummary
+	pages     []*offload.Blob
 }
 
 // isMerged reports whether the answer counts.
-func (a *answer) isMerged() bool { return a.heights == nil && len(a.summaries) == 0 }
+func (a *answer) isMerged() bool { return a.heights == nil && len(a.summaries)+len(a.pages) == 0 }
 
 // listHeights returns the heads that this member must reach before the answer counts.
 func (a *answer) listHeights(memberCount int) []uint64 {
@@ -309,17 +311,7 @@ func (r *Rejoin) mergeAnswer(answer *answer) {
 	if isReached {
 		answer.heights = nil
 	}
-	remaining := answer.summaries[:0]
-	for _, summary := range answer.summaries {
-		if !r.ports.MergeSummary(&summary) {
-			remaining = append(remaining, summary)
-		}
-	}
-	if len(remaining) < cap(remaining)/2 {
-		// A member of a large group holds n answers, so it frees their merged parts.
-		remaining = append([]wire.SenderSummary(nil), remaining...)
-	}
-	answer.summaries = remaining
+	r.mergeSummaries(answer)
 }
 
 // tryFinish completes the rejoin once q-1 answers are merged and on disk, and the guard needs no others. For slack

@@ -37,3 +37,35 @@ func TestBacklogOfSmallBatchesOverlapsBlocksAndLeavesItemsToLargeOnes(t *testing
 	blocks := roletest.RequireSent[*wire.Block](r.Fixture, 2)
 	roletest.RequireEqual(t, "large batch in the first block", slices.Contains(listEntries(blocks[0].Message), large), true)
 }
+
+// Faulty senders submit faster than blocks take their entries.
+func TestQueuedWindowsShareOneMemoryLimitAndAreAllProposed(t *testing.T) {
+	const senderCount = 60
+	r := startRelay(t, 61)
+	r.UseOffloadPool()
+	submitted := map[evidence.Digest]evidence.Entry{}
+	for sender := 1; sender <= senderCount; sender++ {
+		for _, batch := range r.buildBatches(sender, int(r.Limits.WindowBytes/evidence.MaxPayloadSize), evidence.MaxBodySize) {
+			submitted[batch.GetHeader().Digest] = batch
+			r.submit(batch)
+		}
+	}
+	var residentBytes int64
+	for _, queued := range r.queue.senders {
+		for _, entry := range queued.entries {
+			residentBytes += int64(len(entry.(*evidence.Batch).Payload))
+		}
+	}
+	roletest.RequireBetween(t, "resident bytes", residentBytes, 0, 2*r.Member.MaxResidentBytes)
+	for builder := newBlockBuilder(r.Relay); r.queue.itemCount > 0; builder.Proposed = nil {
+		for sender := range r.queue.senders {
+			builder.remainingBytes = r.Limits.WindowBytes
+			builder.takeEntries(&r.queue, sender, bulkClass)
+		}
+		for _, link := range builder.Proposed {
+			roletest.RequireEqual(t, "error of the payload", link.GetBatch().CheckPayload(), nil)
+			delete(submitted, link.Ready.Subject)
+		}
+	}
+	roletest.RequireEqual(t, "count of the batches without a link", len(submitted), 0)
+}

@@ -85,7 +85,8 @@ func (b *blockBuilder) tryLinkEntry(entry evidence.Entry) (isHandled bool) {
 	if links = append(links, link); !chain.FitsWindow(member.Roster, links) {
 		return false
 	}
-	if ports.Voter.AdmitsEntry(entry) {
+	// If the load fails, the sender repeats entry.
+	if link.Subject, err = member.OffloadPool.LoadEntry(entry); err == nil && ports.Voter.AdmitsEntry(link.Subject) {
 		b.chains[sender], b.Proposed = links, append(b.Proposed, link)
 	}
 	return true

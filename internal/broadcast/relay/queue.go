@@ -25,7 +25,7 @@ const (
 
 // submissions holds what one sender has waiting for a block.
 type submissions struct {
-	// entries are in chain order.
+	// entries are in chain order, and may be stubs.
 	entries []evidence.Entry
 	bytes   int64
 	// hasForwardedEntry is true from the arrival of a witness's entry until entries is empty.
@@ -142,8 +142,12 @@ func (s *submissions) hasEntry(entry evidence.Entry) bool {
 	return slices.ContainsFunc(s.entries, func(queued evidence.Entry) bool { return queued.GetHeader().Digest == entry.GetHeader().Digest })
 }
 
+// insertEntry offloads the bulk data beyond twice the limit for the locks. Dropping it would cost an honest sender a timeout.
 func (q *queue) insertEntry(entry evidence.Entry) {
 	sender, size := &q.senders[entry.GetHeader().Sender], chain.GetPayloadSize(entry)
+	if q.bytes+size > 2*q.member.MaxResidentBytes && sender.bytes+size >= min(chain.BulkBatchSize, q.member.MaxResidentBytes) {
+		entry = q.member.OffloadPool.OffloadEntry(entry)
+	}
 	index, _ := slices.BinarySearchFunc(sender.entries, entry, compareEntries)
 	sender.entries = slices.Insert(sender.entries, index, entry)
 	sender.bytes += size

@@ -12,6 +12,8 @@ import (
 	"github.com/hillcrest-clearing/quorate/internal/broadcast/chain"
 	"github.com/hillcrest-clearing/quorate/internal/broadcast/commit"
 	"github.com/hillcrest-clearing/quorate/internal/broadcast/local"
+	"github.com/hillcrest-clearing/quorate/internal/disk/disktest"
+	"github.com/hillcrest-clearing/quorate/internal/offload"
 	"github.com/hillcrest-clearing/quorate/internal/testkit/testroster"
 	"github.com/hillcrest-clearing/quorate/internal/wire"
 )
@@ -61,6 +63,11 @@ func (f *Fixture) AdvanceTime(duration time.Duration) {
 	now := &f.Member.Now
 	now.Counter += duration
 	now.Time = evidence.Interval{Earliest: epoch.Add(now.Counter), Latest: epoch.Add(now.Counter)}
+}
+
+// UseOffloadPool gives the member a pool with a file in memory.
+func (f *Fixture) UseOffloadPool() {
+	f.Member.OffloadPool = offload.NewPool(f.Roster, Self, disktest.CreateMemoryFile)
 }
 
 // GetTime returns the trusted time.

@@ -50,7 +50,7 @@ func (e *Equivocations) RecordEntry(entry evidence.Entry) {
 	if len(e.seen[sender]) == maxSeenCount {
 		e.seen[sender] = slices.Delete(e.seen[sender], 0, 1)
 	}
-	e.seen[sender] = append(e.seen[sender], seenEntry{entry: stripPayload(entry)})
+	e.seen[sender] = append(e.seen[sender], seenEntry{entry: chain.StripPayload(entry)})
 }
 
 // findEntry returns nil or a pointer that is valid until the next change.
@@ -118,7 +118,7 @@ func (e *Equivocations) compareEntry(entry evidence.Entry) {
 // recordProof stores a proof and passes it to about log(n) peers, who do the same. Many
 // members find one at once, and if each told all, the messages would stall the group.
 func (e *Equivocations) recordProof(first, second evidence.Entry) {
-	proof := &evidence.Equivocation{First: stripPayload(first), Second: stripPayload(second)}
+	proof := &evidence.Equivocation{First: chain.StripPayload(first), Second: chain.StripPayload(second)}
 	e.proofs[first.GetHeader().Sender] = proof
 	write := e.state.writes.EditWrite(0)
 	write.Equivocations = append(write.Equivocations, *proof)
@@ -127,11 +127,4 @@ func (e *Equivocations) recordProof(first, second evidence.Entry) {
 
 func buildComparison(proof *evidence.Equivocation) *wire.Comparison {
 	return &wire.Comparison{Entries: []evidence.Entry{proof.First, proof.Second}}
-}
-
-func stripPayload(entry evidence.Entry) evidence.Entry {
-	if batch, isBatch := entry.(*evidence.Batch); isBatch {
-		return batch.StripPayload()
-	}
-	return entry
 }

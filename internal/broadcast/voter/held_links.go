@@ -51,6 +51,9 @@ func (l *Ledger) ReleaseLinks(isAwaited func(sender int) bool, horizon evidence.
 // The report of an opening entry starts the lookups of ids, which need the disk.
 func (l *Ledger) deliverOrHold(link evidence.Delivery) {
 	if l.isHolding {
+		if l.state.held.IsAtLimit() { // The queue still takes one run of each sender, whose length a faulty supplier chooses.
+			link = l.state.member.OffloadPool.OffloadLink(link)
+		}
 		l.state.held.AddLink(link)
 	} else {
 		l.writeDelivery(link)

@@ -28,6 +28,7 @@ type Ledger struct {
 	blocks    recentBlocks
 	isHolding bool
 	longRuns  longRuns
+	residency residency
 	// chain is scratch space.
 	chain []*evidence.Link
 }
@@ -47,6 +48,7 @@ func (l *Ledger) RestoreLocks(stored []evidence.Delivery) {
 		if !lock.Extends(stream.getHead(len(stream.locks))) {
 			continue
 		}
+		l.residency.recordLocks([]*evidence.Link{lock.Link}, lock.Certificate)
 		if l.appendLock(stream, lock.Link); lock.Certificate != nil {
 			stream.raiseRound(len(stream.locks), lock.Certificate, l.computeRound(lock.Certificate))
 		}
@@ -198,6 +200,7 @@ func (l *Ledger) lockChain(links []*evidence.Link, certificate *evidence.Certifi
 	}
 	count := l.replaceLocks(stream, sharedCount, added)
 	stream.raiseRound(count, certificate, round)
+	l.residency.recordLocks(added, certificate)
 	l.storeLocks(stream.locks[min(sharedCount, count-1):count])
 	l.listener.HandleLocked(stream.locks[count-1].Link, certificate)
 	if !roster.IsTwoPhase() {
@@ -206,7 +209,7 @@ func (l *Ledger) lockChain(links []*evidence.Link, certificate *evidence.Certifi
 	return true
 }
 
-// admitsLocks bounds the memory of the locks.
+// admitsLocks bounds the locks of one sender.
 func (l *Ledger) admitsLocks(stream *stream, sharedCount int, added []*evidence.Link) bool {
 	if !l.state.member.Roster.IsTwoPhase() {
 		return l.admitsRun(stream, added)

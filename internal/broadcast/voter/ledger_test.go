@@ -211,7 +211,10 @@ func (n *testedNode) holdTwoWindows() (violation error) {
 	for _, sender := range senders {
 		tip := n.lock(n.BuildBatchLinks(n.deliver(n.BuildOpeningLink(sender, 1, nil)), linkCount, evidence.MaxBodySize)...)
 		n.lock(n.BuildBatchLinks(tip, linkCount-1, evidence.MaxBodySize)...)
-		heldBytes += chain.SumPayloadSizes(chain.UnwrapLinks(n.state.GetCertified(sender)))
+		n.ledger.OffloadLocks()
+	}
+	for _, lock := range n.state.SnapshotLocks().Certified {
+		heldBytes += getResidentPayloadSize(lock.Link)
 	}
 	if limit := int64(len(senders)) * n.Limits.WindowBytes; heldBytes > limit {
 		return fmt.Errorf("the locks of %d senders hold %d bytes, expected at most %d", len(senders), heldBytes, limit)

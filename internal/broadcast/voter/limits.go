@@ -35,7 +35,7 @@ type senderLimits struct {
 	claimedHeight uint64
 	claimedUntil  time.Duration
 	// Until pushedUntil, the privileged proposer pushedTo gets no further copy of the locks that end with pushedCertificate.
-	pushedCertificate *evidence.Certificate
+	pushedCertificate evidence.Digest
 	pushedTo          int
 	pushedUntil       time.Duration
 }
@@ -193,7 +193,7 @@ func (v *Voter) appendRivals(rivals []evidence.Delivery, block *wire.Block, send
 		return rivals
 	}
 	if isPrivileged {
-		limits, certificate := &v.limits[sender], locks[len(locks)-1].Certificate
+		limits, certificate := &v.limits[sender], locks[len(locks)-1].Certificate.Digest
 		if limits.pushedCertificate == certificate && limits.pushedTo == proposer && now < limits.pushedUntil {
 			return rivals
 		}

@@ -83,6 +83,7 @@ func (l *Ledger) lockOrDeferChain(links []*evidence.Link, certificate *evidence.
 	if isAttached && isHigher && l.admitsLocks(stream, sharedCount, added) {
 		stream.deferred, stream.deferredRound = slices.Concat(stream.locks[:sharedCount], chain.WrapLinks(added)), round
 		stream.deferred[len(stream.deferred)-1].Certificate = certificate
+		l.residency.recordLocks(added, certificate)
 	}
 	return false
 }

@@ -60,7 +60,7 @@ func (s *State) GetDeliveredHead(sender int) evidence.Head { return s.streams[se
 // GetDeliveredHeight returns the height up to which sender's chain is delivered or held. It may be ahead of the disk.
 func (s *State) GetDeliveredHeight(sender int) uint64 { return s.streams[sender].delivered.Height }
 
-// GetCertified returns sender's locks. The result is valid until the next change.
+// GetCertified returns sender's locks, which may have the stubs of package offload. The result is valid until the next change.
 func (s *State) GetCertified(sender int) []evidence.Delivery { return s.streams[sender].locks }
 
 // ListUnlockedEntries returns the headers of those links that are neither delivered nor locked.

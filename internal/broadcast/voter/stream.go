@@ -59,6 +59,14 @@ func (s *stream) getHead(lockCount int) evidence.Head {
 	return s.locks[lockCount-1].GetHead()
 }
 
+// getFirstLockTime returns the counter value at which the first lock was added, or 0.
+func (s *stream) getFirstLockTime() time.Duration {
+	if len(s.lockStates) == 0 {
+		return 0
+	}
+	return s.lockStates[0].lockedAt
+}
+
 // getIndex returns the index that a lock at height has or would get. It requires height > s.delivered.Height.
 func (s *stream) getIndex(height uint64) int {
 	return int(min(height-s.delivered.Height-1, math.MaxInt32))

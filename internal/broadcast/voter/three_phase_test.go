@@ -8,7 +8,6 @@ import (
 	"github.com/hillcrest-clearing/quorate/evidence"
 	"github.com/hillcrest-clearing/quorate/internal/broadcast/chain"
 	"github.com/hillcrest-clearing/quorate/internal/broadcast/roletest"
-	"github.com/hillcrest-clearing/quorate/internal/testkit/knownbug"
 	"github.com/hillcrest-clearing/quorate/internal/testkit/testroster"
 )
 
@@ -126,5 +125,7 @@ func TestUnconfirmedLongRunsAreHeldForOneSenderAtATime(t *testing.T) {
 
 func TestUnconfirmedLinksTakeAtMostOneWindowForEachSender(t *testing.T) {
 	node, _ := startThreePhaseNode(t)
-	knownbug.ExpectFailure(t, "F177", node.holdTwoWindows())
+	node.UseOffloadPool()
+	node.Member.MaxResidentBytes = node.Limits.WindowBytes
+	roletest.RequireEqual(t, "violation", node.holdTwoWindows(), nil)
 }

@@ -54,7 +54,8 @@ type Ports struct {
 
 // wait lasts from the forwarding of entries, which is not empty, to the delivery of the last.
 type wait struct {
-	sender     int
+	sender int
+	// Only the first of entries keeps its payload.
 	entries    []evidence.Entry
 	startedAt  time.Duration
 	isRepeated bool
@@ -108,6 +109,10 @@ func (w *Witness) HandleSubmit(sender int, entries []evidence.Entry) {
 		return
 	}
 	if !slices.ContainsFunc(w.waits, func(other *wait) bool { return other.sender == sender }) {
+		entries = slices.Clone(entries) // The message to the relay has the original.
+		for index := 1; index < len(entries); index++ {
+			entries[index] = chain.StripPayload(entries[index])
+		}
 		started := &wait{sender: sender, entries: entries, startedAt: w.member.Now.Counter, initialRelayedBytes: w.member.Load.RelayedBytes}
 		w.waits, w.deadline = append(w.waits, started), 0
 	}

@@ -137,3 +137,19 @@ func TestExcessesOfOneSenderAddUp(t *testing.T) {
 		roletest.RequireEqual(t, "report", w.reportCount > 0, isReported)
 	}
 }
+
+func TestWaitKeepsOnlyThePayloadThatItRepeats(t *testing.T) {
+	w := startWitness(t)
+	var entries []evidence.Entry
+	for _, link := range w.BuildBatchLinks(w.root, 4, evidence.MaxBodySize) {
+		entries = append(entries, link.Subject)
+	}
+	w.HandleSubmit(roletest.Sender, entries)
+	roletest.RequireElements(t, "forwarded entries", roletest.RequireSent[*wire.Submit](w.Fixture, 1)[0].Message.Entries, entries...)
+	for index, entry := range w.waits[0].entries {
+		roletest.RequireEqual(t, "presence of the payload", entry.(*evidence.Batch).Payload != nil, index == 0)
+	}
+	w.RunTicks(time.Second, w.Run)
+	roletest.RequireElements(t, "repeated entries", roletest.RequireSent[*wire.Submit](w.Fixture, 1)[0].Message.Entries, entries[0])
+	roletest.RequireEqual(t, "count of reports", w.bulkReportCount, 1)
+}

@@ -15,6 +15,9 @@ func Adapt(fileSystem vfs.FS) disk.FS { return adaptedFS{fileSystem} }
 // AdaptFile returns file as a disk.File.
 func AdaptFile(file vfs.File) disk.File { return adaptedFile{file} }
 
+// CreateMemoryFile returns an empty file in memory.
+func CreateMemoryFile() (disk.File, error) { return Adapt(vfs.NewMem()).Create("file") }
+
 type adaptedFS struct{ vfs.FS }
 
 func adaptResult(file vfs.File, err error) (disk.File, error) {

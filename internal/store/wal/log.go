@@ -9,6 +9,7 @@ import (
 
 	"github.com/hillcrest-clearing/quorate/internal/disk"
 	"github.com/hillcrest-clearing/quorate/internal/durable"
+	"github.com/hillcrest-clearing/quorate/internal/offload"
 	"github.com/hillcrest-clearing/quorate/internal/store/framing"
 )
 
@@ -40,12 +41,14 @@ type Log struct {
 type Rotation struct {
 	Generation, FirstFrameIndex uint64
 	Locks                       durable.Locks
+	// Pool loads the stubs of Locks and of later writes.
+	Pool *offload.Pool
 }
 
 // Open starts the generation of start, whose checkpoint is durable. openFile opens or creates the file with a number, and
 // the caller syncs their directory.
 func Open(openFile func(number uint64) (disk.File, error), seed framing.Seed, sizes Sizes, start *Rotation) (*Log, error) {
-	log := &Log{sizes: sizes, logAppender: logAppender{seed: seed, nextIndex: start.FirstFrameIndex}}
+	log := &Log{sizes: sizes, logAppender: logAppender{seed: seed, nextIndex: start.FirstFrameIndex, encoder: logEncoder{pool: start.Pool}}}
 	for number := range uint64(FileCount) {
 		file, err := openFile(number)
 		if err != nil {
@@ -102,8 +105,25 @@ func (l *Log) startGeneration(start *Rotation) {
 	l.isFull.Store(false)
 }
 
-// CommitFrame writes and syncs one frame.
+// CommitFrame writes and syncs one frame. If it would load many stubs, frames with only those objects precede it.
 func (l *Log) CommitFrame(writes []durable.Write) error {
+	const maxStubCount = 32
+	entries, certificates := l.encoder.takeNewStubs(writes)
+	for len(entries)+len(certificates) > 0 {
+		entryCount := min(len(entries), maxStubCount)
+		certificateCount := min(len(certificates), maxStubCount-entryCount)
+		l.encoder.entries = append(l.encoder.entries, entries[:entryCount]...)
+		l.encoder.certificates = append(l.encoder.certificates, certificates[:certificateCount]...)
+		if entries, certificates = entries[entryCount:], certificates[certificateCount:]; len(entries)+len(certificates) == 0 {
+			break
+		} else if err := l.syncFrame(nil); err != nil {
+			return err
+		}
+	}
+	return l.syncFrame(writes)
+}
+
+func (l *Log) syncFrame(writes []durable.Write) error {
 	if err := l.appendFrame(writes); err != nil {
 		return err
 	}
@@ -121,7 +141,7 @@ func (l *Log) RotateFiles(writes []durable.Write) *Rotation {
 	if !l.isSpareReady.Load() || !slices.ContainsFunc(writes, func(write durable.Write) bool { return write.IsSnapshot }) {
 		return nil
 	}
-	next := &Rotation{Generation: l.generation + 1, FirstFrameIndex: l.nextIndex}
+	next := &Rotation{Generation: l.generation + 1, FirstFrameIndex: l.nextIndex, Pool: l.encoder.pool}
 	for index := range writes {
 		next.Locks.ApplyWrite(&writes[index])
 	}
@@ -130,7 +150,7 @@ func (l *Log) RotateFiles(writes []durable.Write) *Rotation {
 }
 
 // ReleaseBuffers frees the memory that only speeds up the next frame, and shortens it.
-func (l *Log) ReleaseBuffers() { l.buffer, l.encoder = nil, logEncoder{} }
+func (l *Log) ReleaseBuffers() { l.buffer, l.encoder = nil, logEncoder{pool: l.encoder.pool} }
 
 // Close closes the files.
 func (l *Log) Close() (err error) {

@@ -7,6 +7,7 @@ import (
 	"github.com/hillcrest-clearing/quorate/evidence"
 	"github.com/hillcrest-clearing/quorate/internal/codec"
 	"github.com/hillcrest-clearing/quorate/internal/durable"
+	"github.com/hillcrest-clearing/quorate/internal/offload"
 )
 
 // entryKey identifies a logged entry. A batch with its payload and one without are distinct.
@@ -22,6 +23,8 @@ func getEntryKey(entry evidence.Entry) entryKey {
 
 // logEncoder encodes writes so that each certificate, and each entry until its delivery, appears once in a generation.
 type logEncoder struct {
+	// pool loads the stubs of the writes.
+	pool *offload.Pool
 	// knownEntries and knownCertificates are in the generation or in its snapshot.
 	knownEntries      entrySet
 	knownCertificates map[evidence.Digest]struct{}
@@ -38,8 +41,8 @@ func (e *logEncoder) resetGeneration(locks durable.Locks) (size int64) {
 	e.collectObjects(&durable.Write{Locks: locks})
 	for _, entry := range e.entries {
 		size += entrySize
-		if batch, isBatch := entry.(*evidence.Batch); isBatch {
-			size += int64(len(batch.Payload))
+		if batch, isBatch := entry.(*evidence.Batch); isBatch && batch.Payload != nil {
+			size += int64(batch.Size)
 		}
 	}
 	for _, certificate := range e.certificates {
@@ -87,6 +90,26 @@ func (e *logEncoder) collectObjects(write *durable.Write) {
 	}
 }
 
+// takeNewStubs returns the stubs of writes that the generation lacks. They count as known, so the caller must pass them to a frame.
+func (e *logEncoder) takeNewStubs(writes []durable.Write) (entries []evidence.Entry, certificates []*evidence.Certificate) {
+	for index := range writes {
+		for _, deliveries := range [...][]evidence.Delivery{writes[index].Deliveries, writes[index].Certified} {
+			for _, delivery := range deliveries {
+				if offload.IsStubEntry(delivery.Subject) {
+					e.collectEntry(delivery.Subject)
+				}
+				for _, certificate := range [...]*evidence.Certificate{delivery.Echo, delivery.Certificate} {
+					if offload.IsStubCertificate(certificate) {
+						e.collectCertificate(certificate)
+					}
+				}
+			}
+		}
+	}
+	defer e.releaseObjects()
+	return append(entries, e.entries...), append(certificates, e.certificates...)
+}
+
 // appendWrites appends these lists, each with a u32 count:
 //
 //	new entries | new certificates | writes
@@ -100,17 +123,27 @@ func (e *logEncoder) collectObjects(write *durable.Write) {
 //
 //	echo locks:     a list of opening entries | a list of batches
 //	offloaded lock: 1 u8 | ready entry | subject entry | file number u64 | offset u64
-func (e *logEncoder) appendWrites(buffer []byte, writes []durable.Write) []byte {
+func (e *logEncoder) appendWrites(buffer []byte, writes []durable.Write) (_ []byte, err error) {
 	for index := range writes {
 		e.collectObjects(&writes[index])
 	}
 	for index := range writes {
 		e.knownEntries.deleteDelivered(writes[index].Deliveries)
 	}
+	defer e.releaseObjects()
+	for index, entry := range e.entries {
+		if e.entries[index], err = e.pool.LoadEntry(entry); err != nil {
+			return nil, err
+		}
+	}
+	for index, certificate := range e.certificates {
+		if e.certificates[index], err = e.pool.LoadCertificate(certificate); err != nil {
+			return nil, err
+		}
+	}
 	buffer = codec.AppendList(buffer, e.entries, evidence.AppendEntry)
 	buffer = codec.AppendList(buffer, e.certificates, evidence.AppendCertificate)
-	e.releaseObjects()
-	return codec.AppendList(buffer, writes, appendWrite)
+	return codec.AppendList(buffer, writes, appendWrite), nil
 }
 
 // The flags of a write.
@@ -159,6 +192,14 @@ type Decoder struct {
 	certificates map[evidence.Digest]*evidence.Certificate
 	// locations has the last location of each offloaded lock, for which ParseWrites returns a link with only its ready entry.
 	locations map[evidence.Digest]LinkLocation
+	// pool takes the objects once remainingBytes is negative.
+	pool           *offload.Pool
+	remainingBytes int64
+}
+
+// SetOffloadPool makes d return stubs of pool for the objects that follow the first maxResidentBytes of its input.
+func (d *Decoder) SetOffloadPool(pool *offload.Pool, maxResidentBytes int64) {
+	d.pool, d.remainingBytes = pool, maxResidentBytes
 }
 
 // NewDecoder returns a decoder for the frames of one snapshot and the generations after it.
@@ -180,11 +221,15 @@ func readResolved[T comparable](reader *codec.Reader, readElement func() T) []T 
 // ParseWrites reads the Writes of a Frame.
 func (d *Decoder) ParseWrites(data []byte) ([]durable.Write, error) {
 	reader := codec.NewReader(data)
+	var pool *offload.Pool
+	if d.remainingBytes -= int64(len(data)); d.remainingBytes < 0 {
+		pool = d.pool
+	}
 	for _, entry := range readResolved(reader, func() evidence.Entry { return d.roster.ReadEntry(reader) }) {
-		d.entries[getEntryKey(entry)] = entry
+		d.entries[getEntryKey(entry)] = pool.OffloadEntry(entry)
 	}
 	for _, certificate := range readResolved(reader, func() *evidence.Certificate { return d.roster.ReadCertificate(reader) }) {
-		d.certificates[certificate.Digest] = certificate
+		d.certificates[certificate.Digest] = pool.OffloadCertificate(certificate)
 	}
 	writes := codec.ReadList(reader, "write", math.MaxInt32, func() durable.Write { return d.readWrite(reader) })
 	return writes, reader.Finish()
@@ -254,15 +299,24 @@ func (d *Decoder) readLink(reader *codec.Reader) *evidence.Link {
 	if subject == nil || echo == nil && ready.IsSigned() {
 		return nil
 	}
-	link, err := d.roster.NewLink(ready, subject, echo)
+	var link *evidence.Link
+	loadedEcho, err := d.pool.LoadCertificate(echo)
+	if err == nil {
+		link, err = d.roster.NewLink(ready, subject, loadedEcho)
+	}
 	if err != nil {
 		reader.Failf("link at height %d of sender %d: %w", ready.Height, ready.Sender, err)
+		return nil
 	}
+	link.Echo = echo
 	return link
 }
 
 // GetLocation returns the last location that the frames gave the offloaded lock whose ready entry has digest.
 func (d *Decoder) GetLocation(digest evidence.Digest) LinkLocation { return d.locations[digest] }
 
-// EncodeWrites returns the Writes of a first frame with writes.
-func EncodeWrites(writes ...durable.Write) []byte { return new(logEncoder).appendWrites(nil, writes) }
+// EncodeWrites returns the Writes of a first frame with writes, which have no stubs.
+func EncodeWrites(writes ...durable.Write) []byte {
+	encoded, _ := new(logEncoder).appendWrites(nil, writes) // Only the load of a stub can fail.
+	return encoded
+}

@@ -36,7 +36,10 @@ func TestLogHoldsEachPayloadOnceAndForgetsDeliveredEntries(t *testing.T) {
 	}
 	var log []byte
 	for index := range writeCount {
-		log = encoder.appendWrites(log, writes[index:index+1])
+		var err error
+		if log, err = encoder.appendWrites(log, writes[index:index+1]); err != nil {
+			t.Fatal(err)
+		}
 	}
 	for _, write := range writes[:writeCount] {
 		for _, lock := range write.Certified {

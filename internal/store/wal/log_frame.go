@@ -46,7 +46,10 @@ type logAppender struct {
 func (a *logAppender) appendFrame(writes []durable.Write) error {
 	const maxRetainedCapacity = 8 << 20
 	frame := codec.AppendUint32(framing.BeginFrame(a.buffer[:0]), uint32(a.seed))
-	frame = a.encoder.appendWrites(codec.AppendUint64(codec.AppendUint64(frame, a.generation), a.nextIndex), writes)
+	frame, err := a.encoder.appendWrites(codec.AppendUint64(codec.AppendUint64(frame, a.generation), a.nextIndex), writes)
+	if err != nil {
+		return err
+	}
 	a.seed.SealFrame(frame, a.offset)
 	frame = alignBuffer(framing.PadToBlock(appendParity(frame)))
 	if _, err := a.file.WriteAt(frame, a.offset); err != nil {
@@ -120,7 +123,7 @@ func WriteSnapshot(file io.WriterAt, seed framing.Seed, start *Rotation) (uint64
 	for equivocations := range slices.Chunk(locks.Equivocations, partItemCount) {
 		parts = append(parts, durable.Locks{Equivocations: equivocations})
 	}
-	appender := logAppender{seed: seed, file: file, generation: start.Generation}
+	appender := logAppender{seed: seed, file: file, generation: start.Generation, encoder: logEncoder{pool: start.Pool}}
 	for _, part := range parts {
 		if err := appender.appendFrame([]durable.Write{{Locks: part}}); err != nil {
 			return 0, err

@@ -13,7 +13,7 @@ const modulePrefix, moduleRoot = "github.com/hillcrest-clearing/quorate/", "../.
 
 // leaves may be imported by any package, and import only each other.
 var leaves = strings.Fields(`evidence codec merkle ed25519x8 jsonlimit jsonline counter disk durable health linkorder nodeerror
-	ratelimit rawio releasetime terminal textfile timeslice wait wire broadcast/chain`)
+	offload ratelimit rawio releasetime terminal textfile timeslice wait wire broadcast/chain`)
 
 // allowedImports restricts its packages, beside the leaves.
 var allowedImports = map[string]string{

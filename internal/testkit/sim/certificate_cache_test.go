@@ -23,7 +23,12 @@ type certificateNode struct {
 
 func newCertificateNode(t *testing.T, memberCount int) *certificateNode {
 	t.Helper()
-	node := &certificateNode{testedNode: &testedNode{Group: testroster.NewGroup(memberCount), t: t}}
+	return newCertificateNodeInGroup(t, testroster.NewGroup(memberCount))
+}
+
+func newCertificateNodeInGroup(t *testing.T, group *testroster.Group) *certificateNode {
+	t.Helper()
+	node := &certificateNode{testedNode: &testedNode{Group: group, t: t}}
 	node.disk = newDisk(node.Roster)
 	node.ranking = listMembers(node.Roster)[senderMember+1:]
 	return node

@@ -6,7 +6,6 @@ import (
 	"testing"
 
 	"github.com/hillcrest-clearing/quorate/evidence"
-	"github.com/hillcrest-clearing/quorate/internal/testkit/knownbug"
 	"github.com/hillcrest-clearing/quorate/internal/testkit/testheap"
 	"github.com/hillcrest-clearing/quorate/internal/wire"
 )
@@ -19,7 +18,9 @@ func TestLocksOfAscendingRoundsFitTheMemoryLimitOfALargeGroup(t *testing.T) {
 
 // No certificate outranks that of an ancestor, so the node needs them all.
 func TestUnconfirmedLinksOfALargeGroupFitTheMemoryLimit(t *testing.T) {
-	knownbug.ExpectFailure(t, "K25", lockChainsOfALargeGroup(t, true))
+	if err := lockChainsOfALargeGroup(t, true); err != nil {
+		t.Error(err)
+	}
 }
 
 // lockChainsOfALargeGroup has a window of links of each faulty sender locked and none confirmed, with the largest certificates.

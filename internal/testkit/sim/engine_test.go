@@ -8,6 +8,7 @@ import (
 
 	"github.com/hillcrest-clearing/quorate/evidence"
 	"github.com/hillcrest-clearing/quorate/internal/broadcast"
+	"github.com/hillcrest-clearing/quorate/internal/offload"
 	"github.com/hillcrest-clearing/quorate/internal/testkit/testroster"
 	"github.com/hillcrest-clearing/quorate/internal/wire"
 )
@@ -18,9 +19,11 @@ const testedMember, senderMember, relayMember, otherMember = 0, 1, 2, 3
 // testedNode is one Engine whose every input the test writes.
 type testedNode struct {
 	*testroster.Group
-	t       testing.TB
-	engine  *broadcast.Engine
-	disk    *disk
+	t      testing.TB
+	engine *broadcast.Engine
+	disk   *disk
+	// pool is nil unless the writes go to its store.
+	pool    *offload.Pool
 	elapsed time.Duration
 	// sent holds the messages since the last takeMessage.
 	sent       []wire.Message
@@ -62,7 +65,7 @@ func (n *testedNode) startEngine() {
 	n.sent = nil
 	config := broadcast.Config{
 		Roster: n.Roster, Self: testedMember, Signer: placeholderSigner{},
-		Seed: [32]byte{byte(n.elapsed / time.Second)},
+		Seed: [32]byte{byte(n.elapsed / time.Second)}, OffloadPool: n.pool,
 	}
 	config.Lottery = placeholderLottery{self: testedMember, memberCount: n.GetMemberCount()}
 	n.engine = broadcast.NewEngine(config, n.disk.heads, n.disk.collectLocks(), n.readNow())

@@ -1,8 +1,8 @@
 package sim
 
 import (
-	"flag"
 	"math"
+	"strconv"
 	"testing"
 
 	"github.com/hillcrest-clearing/quorate/evidence"
@@ -13,8 +13,6 @@ import (
 	"github.com/hillcrest-clearing/quorate/internal/testkit/testheap"
 	"github.com/hillcrest-clearing/quorate/internal/wire"
 )
-
-var lockMemberCount = flag.Int("lock-member-count", 61, "the group size of TestAbandonedLinksShareOneMemoryLimit")
 
 // storedNode is a certificateNode that commits to a real store, so that the heap holds only what a node retains.
 type storedNode struct {
@@ -36,7 +34,7 @@ func (n *storedNode) startFromDirectory(directory string) evidence.Digest {
 	n.t.Cleanup(func() { opened.Close() })
 	state, err := opened.Recover()
 	n.requireNoError(err)
-	n.store, n.disk.heads = opened, state.Heads
+	n.store, n.pool, n.disk.heads = opened, opened.GetOffloadPool(), state.Heads
 	n.disk.applyWrite(&broadcast.Write{Write: durable.Write{Locks: state.Locks}}, epoch)
 	nonce := n.restart()
 	n.disk = newDisk(n.Roster)
@@ -49,7 +47,11 @@ func (n *storedNode) commitMessage(from int, message wire.Message) {
 		n.requireNoError(n.store.Commit([]store.Write{n.engine.TakeWrite(n.readNow(), n.store.NeedsSnapshot()).Write}))
 		n.engine.ConfirmSync(n.readNow())
 	}
-	n.engine.TakeOutput()
+	for _, outgoing := range n.engine.TakeOutput().Messages {
+		if request, isRequest := outgoing.Message.(*wire.ProgressRequest); isRequest && request.IsSurvey {
+			n.commitMessage(outgoing.To, &wire.Progress{Nonce: request.Nonce, Heights: make([]uint64, n.GetMemberCount())})
+		}
+	}
 }
 
 // signAbandonedChain delivers sender's first link. It returns the longest chain of fresh links
@@ -73,16 +75,22 @@ func (n *storedNode) signAbandonedChain(sender int) (links []*evidence.Link) {
 
 // Each faulty sender has a window of links echoed and certifies none, or locks only a window of payloads.
 func TestAbandonedLinksShareOneMemoryLimit(t *testing.T) {
-	node, directory := &storedNode{certificateNode: newCertificateNode(t, *lockMemberCount)}, t.TempDir()
+	for _, memberCount := range []int{61, 301, 1000} {
+		t.Run(strconv.Itoa(memberCount), func(t *testing.T) { testAbandonedLinks(t, memberCount) })
+	}
+}
+
+func testAbandonedLinks(t *testing.T, memberCount int) {
+	t.Helper()
+	node, directory := &storedNode{certificateNode: newCertificateNode(t, memberCount)}, t.TempDir()
 	senders, initialSize := node.ranking[:node.GetFaultBound()], testheap.MeasureSize()
 	requireBoundedHeap := func(phase string, lockCount int) {
 		t.Helper()
-		// The limit allows 32 MiB for the caches, 8 MiB for the log's buffer,
-		// and for each sender its locked payloads and 128 KiB of signed entries.
+		// The limit allows 32 MiB for the locks and the caches, 8 MiB for the log's buffer, and 128 KiB of headers for each sender.
 		size, limit := testheap.MeasureSize()-initialSize, int64(40<<20)
 		for _, sender := range senders {
 			status := node.engine.GetStreamStatus(sender)
-			if limit += status.PendingBytes + 128<<10; status.LockCount != lockCount {
+			if limit += 128 << 10; status.LockCount != lockCount {
 				t.Fatalf("%s: sender %d has %d locks, expected %d", phase, sender, status.LockCount, lockCount)
 			}
 		}

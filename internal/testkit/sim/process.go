@@ -6,6 +6,8 @@ import (
 
 	"github.com/hillcrest-clearing/quorate/evidence"
 	"github.com/hillcrest-clearing/quorate/internal/broadcast"
+	"github.com/hillcrest-clearing/quorate/internal/disk/disktest"
+	"github.com/hillcrest-clearing/quorate/internal/offload"
 	"github.com/hillcrest-clearing/quorate/internal/wire"
 )
 
@@ -21,6 +23,7 @@ const checkedStreamCount = 10
 type process struct {
 	*host
 	engine *broadcast.Engine
+	pool   *offload.Pool
 	// timekeeper is nil if trusted time comes from the oracle.
 	timekeeper *timekeeper
 	// peers is nil unless runsPeerLayer.
@@ -46,6 +49,8 @@ func newProcess(owner *host) *process {
 	config := broadcast.Config{Roster: owner.roster, Self: owner.member, Signer: placeholderSigner{}, Seed: owner.drawSeed()}
 	config.VoterState, config.ForcesCollectors = owner.voterState, owner.forcesCollectors
 	config.IsCopy = owner.voterState == wire.VoterRestored
+	started.pool = offload.NewPool(owner.roster, owner.member, disktest.CreateMemoryFile)
+	config.OffloadPool, config.MaxResidentBytes = started.pool, owner.maxResidentBytes
 	if owner.runsPeerLayer {
 		started.peers = newPeerLayer(started)
 	}
@@ -117,6 +122,7 @@ func (p *process) flushOutput() {
 		p.peers.flushTransfers()
 	}
 	for _, envelope := range output.Messages {
+		envelope.Message = requireLoad(p.pool.LoadMessage(envelope.Message))
 		p.sendEnvelope(envelope)
 	}
 	for _, read := range output.Reads {
@@ -158,6 +164,14 @@ func (p *process) flushOutput() {
 	}
 }
 
+// requireLoad takes the result of a load from a file in memory, which fails only if the node has lost a stub.
+func requireLoad[T any](loaded T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return loaded
+}
+
 func (p *process) sendEnvelope(envelope broadcast.Outgoing) {
 	if !p.skipsChecks {
 		p.checker.observeMessage(p.host, envelope.Message)
@@ -187,6 +201,7 @@ func (p *process) sendEnvelope(envelope broadcast.Outgoing) {
 func (p *process) startWrite() {
 	const snapshotOdds = 8
 	write := p.engine.TakeWrite(p.readNow(), p.drawChance(snapshotOdds))
+	write.Certified, write.Deliveries = requireLoad(p.pool.LoadLinks(write.Certified)), requireLoad(p.pool.LoadLinks(write.Deliveries))
 	p.write, p.orderBounds.current = &write, p.orderBounds.next
 	syncTime := p.drawDuration(p.maxSyncTime)
 	if p.elapsed < p.slowDiskUntil {

@@ -36,6 +36,9 @@ func runSeed(seed uint64, hasDeadlines bool, trace io.Writer) (Result, error) {
 	settings := drawSettings(random)
 	settings.selectPeerLayer(seed)
 	settings.hasDeadlines, settings.forcesCollectors = hasDeadlines, seed%3 == 2
+	if seed%7 >= 5 { // All locks are offloaded, or all but those of a few senders.
+		settings.maxResidentBytes = 1 + int64(seed%7-5)<<12
+	}
 	return newSimulation(settings, random, trace).runSchedule()
 }
 

@@ -28,6 +28,8 @@ type settings struct {
 	runsPeerLayer bool
 	// forcesCollectors is that of broadcast.Config.
 	forcesCollectors bool
+	// maxResidentBytes is that of broadcast.Config.
+	maxResidentBytes int64
 	// hasDeadlines gives some batches of the load a deadline.
 	hasDeadlines bool
 	// skipsChecks is for measurements of the largest groups, in which the checker would take most of the time.
