@@ -15,7 +15,7 @@
 
 **Cost.** An upstream of the fourth release sends whole links for each pass of a trace. With 6,000 bulletins, the subscription took 0.40 s, against 0.24 s from an upgraded one. No format changes.
 
-## Open: F599, the first record waits for the rest of its epoch
+## F599: the first record waited for the rest of its epoch
 
 The trace descends from the head, so its time grows with the history. These are the seconds to one sender's first record, from a bucket with 20 ms of latency and 100 Mbit/s, in single runs:
 
@@ -25,8 +25,7 @@ The trace descends from the head, so its time grows with the history. These are 
 | 307 MiB | 3.3 | 180 |
 
 By reading, each sender that first appears in a later frame is traced alone, which repeats the read. No stored digest can shorten the trace, since a discarded branch has checkpoints too.
-The fix of F3 stays, because a wrong answer is worse than this delay. The direction is a quorum's attestation of *past* positions that the reader names, which needs a new peer message.
-`TestFirstLinksNeedNoReadOfTheWholeEpoch` is expected to fail.
+[Endorsements](bug-F599-first-record-waits-for-the-epoch.md) have since replaced the trace in most epochs.
 
 ## Open: F601, a pinned checkpoint proves no later cutoff
 

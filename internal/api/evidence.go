@@ -152,11 +152,40 @@ func hasLinksAbove(part *history.Part, heights []uint64) bool {
 	return false
 }
 
-func (s *Server) handleGetAttestation(response http.ResponseWriter, request *http.Request, query *parameters) error {
-	var nonce attestation.Nonce
-	if nonce.UnmarshalText([]byte(query.readText("nonce"))) != nil {
-		query.recordError("nonce", query.readText("nonce"), "64 hex digits")
+func (p *parameters) readNonce() (nonce attestation.Nonce) {
+	if nonce.UnmarshalText([]byte(p.readText("nonce"))) != nil {
+		p.recordError("nonce", p.readText("nonce"), "64 hex digits")
 	}
+	return nonce
+}
+
+func (s *Server) handleGetEndorsement(response http.ResponseWriter, request *http.Request, query *parameters) error {
+	nonce := query.readNonce()
+	part, err := query.readPart()
+	if err != nil {
+		return err
+	}
+	heights, stampEnds := query.readPerMember("heights", part.File.Roster), query.readPerMember("stamps", part.File.Roster)
+	if query.err != nil {
+		return query.err
+	}
+	list := &attestation.LinkList{Nonce: nonce, Epoch: part.File.Roster.Epoch}
+	for sender, height := range heights {
+		if height != wire.SkipSender {
+			link := attestation.StampedLink{Sender: sender, Height: height, StampEnd: evidence.Time(stampEnds[sender])}
+			list.Links = append(list.Links, link)
+		}
+	}
+	body, err := s.getSource().RequestEndorsement(request.Context(), list)
+	if err != nil {
+		return toProblem(err, client.CodeCatchingUp)
+	}
+	writeBody(response, http.StatusOK, binaryContentType, body)
+	return nil
+}
+
+func (s *Server) handleGetAttestation(response http.ResponseWriter, request *http.Request, query *parameters) error {
+	nonce := query.readNonce()
 	part, err := query.readPart()
 	if err != nil {
 		return err

@@ -85,6 +85,10 @@ func (b *testBackend) GetCollector() prometheus.Collector { return prometheus.Ne
 
 func (b *testBackend) GetRosterFile() *evidence.RosterFile { return b.GetHistory().GetLastPart().File }
 
+func (*testBackend) RequestEndorsement(context.Context, *attestation.LinkList) ([]byte, error) {
+	return nil, nodeerror.ErrNoQuorum
+}
+
 func (b *testBackend) RequestAttestation(context.Context, attestation.Nonce) (*attestation.Attestation, error) {
 	return nil, nodeerror.ErrNoQuorum
 }

@@ -55,6 +55,7 @@ func (s *Server) listEndpoints() []endpoint {
 		{get, "/v1/evidence/heights", roleRead, []string{"epoch", "sequences"}, lookups, read(s.handleGetHeights)},
 		{get, "/v1/evidence/entries", roleRead, []string{"epoch", "first", "last"}, followers, entries},
 		{get, "/v1/evidence/attestation", roleRead, []string{"epoch", "nonce"}, followers, s.handleGetAttestation},
+		{get, "/v1/evidence/endorsement", roleRead, []string{"epoch", "nonce", "heights", "stamps"}, followers, s.handleGetEndorsement},
 		{get, "/v1/evidence/checkpoint", roleRead, []string{"unix_nanoseconds", "forward"}, lookups, s.handleGetCheckpoint},
 		{get, "/v1/time", roleReadTopics, []string{"fresh"}, nil, s.requireMember(client.CodeTimeUnavailable, s.handleGetTime)},
 		{post, "/v1/time/reset", roleOperate, nil, statuses, write(s.handleResetTime)},

@@ -41,6 +41,7 @@ type Source interface {
 	GetRosterFile() *evidence.RosterFile
 	GetRoster() *evidence.Roster
 	RequestAttestation(ctx context.Context, nonce attestation.Nonce) (*attestation.Attestation, error)
+	RequestEndorsement(ctx context.Context, list *attestation.LinkList) ([]byte, error)
 }
 
 // Backend is a member's node, in one epoch. *node.Node satisfies it.

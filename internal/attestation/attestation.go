@@ -63,12 +63,17 @@ func Verify(roster *evidence.Roster, data []byte, nonce Nonce) (*Attestation, er
 		}
 		nonce = hashBatch(batch)
 	}
-	message, checks := BuildMessage(roster, &parsed.CheckpointStatement, nonce), make([]evidence.SignatureCheck, len(parsed.Signatures))
-	for index, signed := range parsed.Signatures {
-		checks[index] = evidence.SignatureCheck{Member: signed.Member, Message: message, Signature: signed.Signature}
-	}
-	if !roster.VerifySignatures(checks) {
+	if !VerifySignatures(roster, BuildMessage(roster, &parsed.CheckpointStatement, nonce), parsed.Signatures...) {
 		return nil, fmt.Errorf("attestation: %w", evidence.ErrInvalidSignature)
 	}
 	return parsed, nil
+}
+
+// VerifySignatures reports whether each of signatures is one of message, by that member of roster.
+func VerifySignatures(roster *evidence.Roster, message []byte, signatures ...evidence.MemberSignature) bool {
+	checks := make([]evidence.SignatureCheck, len(signatures))
+	for index, signed := range signatures {
+		checks[index] = evidence.SignatureCheck{Member: signed.Member, Message: message, Signature: signed.Signature}
+	}
+	return roster.VerifySignatures(checks)
 }

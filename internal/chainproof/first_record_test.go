@@ -7,10 +7,11 @@ import (
 	"github.com/hillcrest-clearing/quorate/internal/testkit/knownbug"
 )
 
-func TestFirstLinksNeedNoReadOfTheWholeEpoch(t *testing.T) {
+// Retired keys can sign a link with any stamp, so no endorsement replaces the trace.
+func TestFirstLinksOfAForgeableEpochNeedNoReadOfAllOfIt(t *testing.T) {
 	countRequests := func(linkCount int) (requestCount int) {
-		links, tracer := buildChain(nil, linkCount, 1), newOpenEpochTracer()
-		attestChain(tracer, links)
+		links := buildChain(nil, linkCount, 1)
+		tracer := newTracer(links, "node-0", "node-1", "node-2")
 		if err := proveFrom(t.Context(), tracer, links[:10], links, func() { requestCount++ }); err != nil {
 			t.Fatal(err)
 		}
@@ -20,5 +21,5 @@ func TestFirstLinksNeedNoReadOfTheWholeEpoch(t *testing.T) {
 	if short, long := countRequests(4000), countRequests(40_000); long > 3*short {
 		violation = fmt.Errorf("the first links need %d requests, and %d in an epoch of ten times the length", short, long)
 	}
-	knownbug.ExpectFailure(t, "F599", violation)
+	knownbug.ExpectFailure(t, "F690", violation)
 }

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/hillcrest-clearing/quorate/evidence"
 )
@@ -24,6 +25,8 @@ type Tracer struct {
 	GetRosterFile func() *evidence.RosterFile
 	// ListStored is nil, or as Epoch.ListTrusted for the reader's own store.
 	ListStored func(ctx context.Context, epoch uint64, sender int, height uint64) []evidence.Position
+	// DeferredTraceCount is for the callers of ProveLinks, which share it: the number of calls in which the trace still starts late.
+	DeferredTraceCount atomic.Int64
 
 	// attestations maps the digest of a roster to the *evidence.CheckpointStatement of its last attestation.
 	attestations sync.Map

@@ -74,6 +74,22 @@ func (f *Follower) RequestAttestation(ctx context.Context, nonce attestation.Non
 	return f.attestations.Request(ctx, nonce)
 }
 
+// RequestEndorsement passes a downstream reader's list on, one at a time: the follower needs the other slots of its upstream.
+func (f *Follower) RequestEndorsement(ctx context.Context, list *attestation.LinkList) ([]byte, error) {
+	ctx, cancel := context.WithTimeout(ctx, f.GetRoster().ComputeMaxLag()/2)
+	defer cancel()
+	current := f.session.Load()
+	if current == nil || f.endorsementSlot.Acquire(ctx, 1) != nil {
+		return nil, nodeerror.ErrCatchingUp
+	}
+	defer f.endorsementSlot.Release(1)
+	body, err := current.FetchEndorsement(ctx, f.history.ListParts()[list.Epoch-1].File.Roster, list)
+	if err != nil || list.VerifyEndorsement(f.GetRoster(), body) != nil {
+		return nil, nodeerror.NewCaused(nodeerror.ErrNoQuorum, "the upstream of this follower has supplied no endorsement")
+	}
+	return body, nil
+}
+
 // collectAttestation is the Collect of f.attestations. The session's end is its timeout.
 func (f *Follower) collectAttestation(nonce attestation.Nonce) (*attestation.Attestation, error) {
 	current, part, requestedAt := f.session.Load(), f.history.GetLastPart(), f.freshness.counter.Read()

@@ -13,6 +13,8 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/hillcrest-clearing/quorate/evidence"
 	"github.com/hillcrest-clearing/quorate/internal/attestation"
 	"github.com/hillcrest-clearing/quorate/internal/chainproof"
@@ -44,8 +46,10 @@ type Follower struct {
 	// session is the latest one. It may have ended.
 	session      atomic.Pointer[session]
 	attestations attestation.Batcher
-	freshness    freshness
-	tracer       chainproof.Tracer
+	// endorsementSlot has the size 1.
+	endorsementSlot *semaphore.Weighted
+	freshness       freshness
+	tracer          chainproof.Tracer
 	// attestedTime is the result of getAttestedTime.
 	attestedTime atomic.Int64
 	// hasStorageFailed is true from a failed write until all stores are recovered.
@@ -82,7 +86,7 @@ func Open(settings *config.Node, source counter.Counter, logger *slog.Logger) (*
 	for index, item := range settings.ListUpstreams() {
 		f.upstreams = append(f.upstreams, &upstreamState{Upstream: item, index: index})
 	}
-	f.timeouts = upstream.NewTimeouts(len(f.upstreams))
+	f.timeouts, f.endorsementSlot = upstream.NewTimeouts(len(f.upstreams)), semaphore.NewWeighted(1)
 	if f.enterEpoch(); settings.StandbyFor != "" {
 		// A later start with the member's key then rejoins like a node that has lost its disk.
 		if err := superblock.MarkLostVotes(disk.OS, settings.DataDirectory, f.GetRoster().Epoch); err != nil {

@@ -24,7 +24,8 @@ import (
 )
 
 // KindBackfill starts: kind u8 | epoch u64 | a message about that epoch. It is a wire.Fetch, a wire.Supply,
-// a wire.Comparison, a message of chainproof, conflict, idlookup or releasetime, or a search for a checkpoint or its result.
+// a wire.Comparison, a message of chainproof, conflict, idlookup or releasetime, one for an endorsement,
+// or a search for a checkpoint or its result.
 const KindBackfill wire.Kind = 104
 
 // After a timeout between these, another peer is asked. A later reply still counts.
@@ -56,6 +57,7 @@ type backfiller struct {
 	prover        *chainproof.Prover
 	proofEpochs   map[*history.Part]*chainproof.Epoch
 	proofSupplier *supplier
+	endorser      *endorser
 	// hasRemovedLinks limits removeOtherBranches to one log line. hasDeferredSupply is indexed by peer.
 	hasRemovedLinks   atomic.Bool
 	hasDeferredSupply []atomic.Bool
@@ -103,6 +105,7 @@ func newBackfiller(node *Node) *backfiller {
 		}
 	}
 	created.hasDeferredSupply = make([]atomic.Bool, node.roster.GetMemberCount())
+	created.endorser = newEndorser(node)
 	created.longRuns = newRunFetcher(node)
 	created.skipped = newSkippedFinder(node)
 	created.lastDenials = make([]atomic.Pointer[denial], node.roster.GetMemberCount())
@@ -117,6 +120,7 @@ func (b *backfiller) runTasks(ctx context.Context) {
 		tasks.Go(func() { each.serveFetches(ctx) })
 	}
 	tasks.Go(func() { b.node.runCheckpointFetches(ctx, b.node.getBackgroundPacer()) })
+	tasks.Go(func() { b.endorser.supplier.serveFetches(ctx) })
 	tasks.Go(func() { b.rounds.runFetches(ctx) })
 	tasks.Go(func() { b.longRuns.runDownloads(ctx) })
 	tasks.Go(func() { b.runOlderHeadChecks(ctx) })
@@ -170,6 +174,9 @@ func (b *backfiller) handleMessage(peer int, data []byte) (err error) {
 		return b.handleProofQuery(peer, part, content)
 	case kind == chainproof.KindReply:
 		isFree, err = b.prover.HandleReply(peer, part.File.Roster, content)
+		return err
+	case kind == kindEndorsementQuery || kind == kindEndorsementReply:
+		isFree, err = b.endorser.handleMessage(peer, part, content)
 		return err
 	case kind == kindDenial:
 		return b.handleDenial(peer, part, content)

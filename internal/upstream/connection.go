@@ -177,7 +177,7 @@ func (c *Connection) fetchFrame(ctx context.Context, roster *evidence.Roster, he
 	return links, err
 }
 
-// FetchLinks returns links above heights that c.Tracer has proven, at least one.
+// FetchLinks returns links above heights that are proven to be the group's, at least one.
 func (c *Connection) FetchLinks(ctx context.Context, roster *evidence.Roster, heights []uint64) ([]evidence.Delivery, error) {
 	c.transferCount.Add(1)
 	defer c.transferCount.Add(-1)
@@ -192,8 +192,7 @@ func (c *Connection) FetchLinks(ctx context.Context, roster *evidence.Roster, he
 			return nil, err
 		}
 	}
-	fetcher := &entryFetcher{connection: c, roster: roster, windowLength: initialWindowLength}
-	if err := c.Tracer.ProveLinks(ctx, roster, heights, links, fetcher.fetchEntries); err != nil {
+	if err := c.proveLinks(ctx, roster, heights, links); err != nil {
 		return nil, err
 	}
 	return links, nil
