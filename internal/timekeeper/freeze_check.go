@@ -34,6 +34,8 @@ const (
 	queryCost, queryBurst = 100 * time.Microsecond, 20 * time.Millisecond
 	// queryByteCost is ten times the size of a query's packet, so queries take at most a tenth of a slow link.
 	queryByteCost = 1000
+	// maxWaitingQueryCount bounds the queries of one peer that wait for a sample. An honest peer repeats a dropped one if it needs it.
+	maxWaitingQueryCount = 16
 	// checkTimeout is half of the longest wait of an API request, which can span two checks.
 	checkTimeout = 5 * time.Second
 )
@@ -377,9 +379,11 @@ func (k *Keeper) handleFreezeMessage(peer int, data []byte) error {
 		nonce := binary.BigEndian.Uint64(data[1:])
 		if nonce&nonceFlagQuerySource == 0 && (nonce&nonceFlagQueryOutsideSource == 0 || k.config.IsSourceOnHost) {
 			k.sendTimeReply(peer, nonce, 0)
-		} else {
+		} else if waitingCount := &k.waitingQueryCounts[peer]; waitingCount.Load() < maxWaitingQueryCount {
 			// The source's round trip must not delay the connection's other messages.
+			waitingCount.Add(1)
 			go func(arrivedAt time.Duration) {
+				defer waitingCount.Add(-1)
 				k.sendTimeReply(peer, nonce, k.QuerySource()(arrivedAt))
 			}(k.config.Counter.Read())
 		}

@@ -72,6 +72,8 @@ type Keeper struct {
 	snapshot        atomic.Pointer[snapshot]
 	quorumRoundTrip atomic.Int64
 	busyUntil       atomic.Int64
+	// waitingQueryCounts is indexed by peer, and counts its time queries that wait for a sample.
+	waitingQueryCounts []atomic.Int32
 	// byteTime and processorDelay are those of SetByteTime and SetProcessorDelay.
 	byteTime, processorDelay atomic.Int64
 
@@ -126,6 +128,7 @@ func New(config Config) *Keeper {
 	keeper.requests.pollClient.source, keeper.requests.cancelQueries = config.Source, map[uint64]context.CancelFunc{}
 	keeper.requests.newest.Store(&numberedSample{replaced: make(chan struct{})})
 	keeper.checker.sample = newPeerSample(config.Roster.GetMemberCount(), config.Self, config.Roster.GetFaultBound())
+	keeper.waitingQueryCounts = make([]atomic.Int32, config.Roster.GetMemberCount())
 	keeper.peerTimes.aheadAt = make([]time.Duration, config.Roster.GetMemberCount())
 	keeper.stateFile.isOutdated = make(chan struct{}, 1)
 	if err := keeper.loadState(); err != nil {
