@@ -25,6 +25,9 @@ func (n *Node) runEngines(ctx context.Context) {
 	}
 	var intactHeads map[int]evidence.Head
 	for lastMessage := ""; ; {
+		if len(intactHeads) > 0 {
+			n.closer.restartCloser()
+		}
 		err := n.runEngine(ctx, intactHeads)
 		if intactHeads = nil; ctx.Err() != nil {
 			return
