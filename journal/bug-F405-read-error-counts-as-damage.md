@@ -19,4 +19,7 @@ A lower file whose manifest is unreadable makes an import wait too.
 
 **Not changed.** An unmarked snapshot that starts before `archive_dir` is mounted misses the proof of its rollback. It cannot be told from a power loss with a late mount, which must need no operator (F3).
 
+**A check with `strace` can time out.** It stops the node at every system call. With a tracer that got little processor time, the node lost its time and was unready after 40 s, and then served every record.
+With an unhindered tracer, all of over 100 restores passed. A check should end the tracer after a bound, and require a logged read error.
+
 **Tests.** `TestIOErrorListsNoLinkAsMissing`, `TestEmptyFileIsAWrongRead`, `TestFailedFirstReadIsNoWrongFormat`.

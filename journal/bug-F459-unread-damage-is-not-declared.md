@@ -24,6 +24,8 @@ as during a rebuild. So the recovery waits only until one member that has a link
 | A pass without a bound | A group with an intact history of terabytes would stay down for hours. |
 
 **Cost.** One processor for up to a minute at each restored node. A recovery waits until a minute after the first start at most, if that node has the whole history.
+With a million bulletins (367 MB) at each of four nodes, a restore took 2.9 to 3.1 s before and 3.0 s after, in three runs each at a load average of 95.
+
 **What remains.** Damage that the pass does not reach in a minute still needs a second restore, which `history_unavailable` names. That one declares what the fetches have found meanwhile.
 
 **Tests.** `TestListOfLossesIsProvisionalUntilTheMemberHasReadItsLinks`, `TestDamageThatNobodyHasReadIsListedAsMissing` and `TestDamagedFileThatNobodyHasReadIsListedAsMissing`.

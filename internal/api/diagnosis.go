@@ -211,7 +211,8 @@ func (d *diagnoser) diagnoseReadiness() {
 		if state.IsUpgrading {
 			summary = "The group is closing the epoch of an earlier release, and publishes wait."
 		}
-		d.addError("epoch_closing", summary, "Wait. If this lasts, check that a quorum of members is caught up and has trusted time.")
+		d.addError("epoch_closing", summary, "Wait. If this lasts, check that a quorum of members is caught up and has trusted time, "+
+			"and run `quorate status` at the others: in a restore they may wait for links that only this node has.")
 	case !health.HasQuorum:
 		reachableCount := 0
 		for _, peer := range d.state.peers {
