@@ -31,3 +31,6 @@ apply only to a three-phase epoch, from the upgrade until its closing.
 One window still adds up. At 61 members, with a certificate of the greatest size on each link, 20 faulty senders take 96 MiB, and a window of 38 more senders at a lagging node makes 221 MiB
 (`TestLocksOfTheReferenceGroupFitTheMemoryLimit`). The common limit of 16 MiB ended with the ready locks. It never covered certified links, which today's locks correspond to.
 A sealed member could hold three chains of a sender, and now keeps only the digests and rounds of the one of its seal.
+
+**Fixed** by [offloading](bug-K25-common-budgets.md#locks-fixed), which covers the echo and ready certificates of a three-phase epoch too. `TestUnconfirmedLinksTakeAtMostOneWindowForEachSender` now counts the payloads
+in memory instead of those of all locks, since a node must hold both windows. A lagging node of 61 with a largest three-phase chain of every sender peaks at 63 MiB.

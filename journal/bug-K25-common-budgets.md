@@ -1,6 +1,6 @@
 # K25: faulty members can use up common budgets in a large group
 
-**Found by** the project's own review, mostly by reading. [Its list](review.md#known-and-not-fixed) has the items. **Partly open.**
+**Found by** the project's own review, mostly by reading. [Its list](review.md#known-and-not-fixed) has the items. The locks are [fixed](#locks-fixed), and [K321](bug-K321-further-budgets.md) has the rest.
 
 ## Bursts: fixed
 
@@ -24,7 +24,7 @@ A lock keeps no certificate that a descendant's outranks, except for the first f
 (`TestLocksOfAscendingRoundsFitTheMemoryLimitOfALargeGroup`). That is no bound: a sender can have its links echoed again from the last to the first, and the marked test now does.
 Unrequested supplies share 4 MB/s, which only slows that down. A limit on the tips at the echo does not help, since a voter cannot count hidden certificates.
 
-## Open
+## The state before the offloading
 
 | Item | Test, expected to fail | Finding |
 | --- | --- | --- |
@@ -49,3 +49,51 @@ which makes [F132](bug-F132-busy-receive-budget.md) worse. A signature cost abou
 
 **The objection to a common budget that drops a message before its checks.** Faulty members may sustain 0.7 of a core, so they could exhaust it at chosen moments, and have an honest push or certificate dropped.
 Exempting messages with one certificate, and replies that a node has asked for, leaves 3.3 s by the prices at 1,000 members, and all decoding.
+
+## Locks: fixed
+
+**The rule.** What a node may not refuse goes to a scratch file once it exceeds a common limit. Package `offload` replaces a payload or a certificate by a stub with the same digest, sizes and round.
+No role reads more of a lock than that, so the voting rules and the model are unchanged. Stubs are loaded where they leave the node: in a message, a frame of the log, the archive, and the files of a closing.
+The collection of a stub frees its pages, so the engine, the closer and a snapshot share stubs without counting references.
+
+| Holder | Change |
+| --- | --- |
+| The ledger, with deferred chains | After each 2 MiB of new locks, the chains beyond the newest 16 MiB are offloaded |
+| Held links | Those beyond the queue's limit are offloaded. A faulty supplier chooses the length of each sender's next run. |
+| A replay | Objects after the first 32 MiB of frames are offloaded. A checkpoint follows each 32 MiB of archive, since large locks lengthen a generation of the log. |
+| The closer | Every supplied chain is offloaded. Prepared links go to files of about 8 MiB. |
+| A commit | The archive loads one link at a time. Objects that the log lacks go ahead in frames of 32, which released versions read too. |
+
+**Options.**
+
+- A limit on the depth of a chain at the echo, with smaller windows. It binds no certificate of an earlier release, a mixed group or a three-phase epoch, and it lowers the rate of a single large sender.
+- Mapping the file, so that no load is needed. The collector cannot tell when a slice of a mapping is unused.
+- Splitting a large write at the ends of runs. Faulty senders can interleave their stamps so that there is no such point, and a forced split would break the order across senders.
+
+**Wrong guesses.** That the log always has a lock before its delivery: a closing can deliver links that only the closer had, and one frame with all of them took 321 MiB.
+That one mutex may guard the scratch file's name for a whole process: one stalled disk then stopped every node of the tests.
+
+**Results.** The 100 faulty senders of 301 with descending rounds take 52 MiB, where 56 took 256. `TestAbandonedLinksShareOneMemoryLimit` has no term for payloads any more (K350), and runs at 61, 301 and 1,000 members:
+30, 46 and 47 MiB, against 46, 104 and 376. [The manual](../docs/architecture.md#bounded-state) has the peaks with a chain of every sender. What still grows is about 100 KiB of headers for each full chain.
+A closing with a window of each of 60 senders peaks at 33 MiB.
+
+In the simulator, senders with full windows and bodies of 16 to 256 KiB deliver the same bytes without a limit, with the default one, and with everything offloaded. The default offloads nothing.
+
+| Members, senders | 4, 1 | 25, 3 | 25, 25 | 61, 1 | 61, 61 | 151, 30 |
+| --- | --- | --- | --- | --- | --- | --- |
+| Bytes in the first second | 40,637,435 | 8,849,637 | 8,935,484 | 2,883,947 | 3,377,480 | 2,624,509 |
+
+The simulator does not price the copies. Two in seven of its schedules now run with a limit of 1 byte or 4 KiB. The tests of `node` passed once with every lock, answer and replayed object offloaded.
+
+**Tests.** `TestLocksFitOneMemoryLimitUntilTheirDelivery`, `TestUnconfirmedLinksOfALargeGroupFitTheMemoryLimit` and `TestMemoryLimitLowersNoHonestThroughput` in `sim`,
+`TestClosingOfFullWindowsTakesLittleMemory` in `history`, and those of `offload`.
+
+**Cost.** The scratch file is one more copy of the excess on disk. The engine writes it under its mutex, so a stalled disk then stalls the engine too. If the write fails, the locks stay in memory.
+A failed read fails the writer, and the recovery reads the lock from the log.
+
+**What remains.**
+
+- The buffers have separate limits. At 61 members they add up to about 270 MiB, by calculation: 80 to send, 60 to receive, 20 of deferred messages, 32 of blocks, 32 of writes, 20 of locks and 25 for the rest.
+  At 301 the deferred messages take 49 MiB. No test fills them all at once. Lower limits would need measurements of honest bulk traffic on idle hosts.
+- A write that delivers all locks indexes them in memory. A crash before its checkpoint, or a hole below it, buffers its payloads too.
+- The headers of a long run of small links are bounded only by 16,384 links for each sender.

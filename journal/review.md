@@ -272,6 +272,8 @@ on 8 shared cores, that group had not started after 5 minutes and 11 GB, and the
 
 ## Known and not fixed
 
+[K321](bug-K321-further-budgets.md) has the present state of each item.
+
 These cost time or memory, and are [K25](bug-K25-common-budgets.md). That file names the ones with a test. Four items on ranks and the standby ended with [the draw](relay-draw.md),
 and the partial offload file with [K23](bug-K23-partial-offload-file.md). The README lists the other open bugs.
 

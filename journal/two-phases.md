@@ -58,7 +58,7 @@ A node that rejects an echo for a conflicting lock sends that lock to the sender
 | Resource | Bound |
 | --- | --- |
 | Undelivered batches of a sender | 32, and the roster's [`window_bytes`](../docs/setup.md#limits) |
-| Locks of a sender | 64, of which the last 32 can only be opening entries, and `window_bytes`. They stay in memory. |
+| Locks of a sender | 64, of which the last 32 can only be opening entries, and `window_bytes`. Beyond 16 MiB for all senders they are [offloaded](bug-K25-common-budgets.md#locks-fixed). |
 | Blocks that await a certificate or an ancestor | 256 and 16 MiB from the group's relays, and as much from all others, with 5 for each. The oldest are evicted. |
 | Votes that wait for a sync or for their round | 5 for the group's relay, and 1 for each other member |
 | Payload rate of a sender | The roster's `sender_bytes_per_second` |
