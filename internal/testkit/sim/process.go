@@ -116,6 +116,10 @@ func (p *process) refreshLinks() {
 func (p *process) flushOutput() {
 	output := p.engine.TakeOutput()
 	if p.peers != nil {
+		if p.timekeeper != nil {
+			now := p.readNow()
+			p.peers.budgets.RecordTimeChange(now.HasTime, now.IsHostBusy)
+		}
 		if p.peers.budgets.SetRelays(p.engine.GetRelays()) {
 			p.peers.tree.RetireBlocks()
 		}
