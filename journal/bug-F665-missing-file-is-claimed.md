@@ -13,6 +13,6 @@ The recovery therefore waits only if all other members lack some link too.
 
 The pass still omits links that wait for a migration's check, or that are moved while `archive_dir` is not set. No file ends either wait.
 
-**Cost.** A waiting member reads its local links again and again, on one processor. The limit of a minute holds for each pass, so a file that no pass reaches is not awaited.
+**Cost.** A waiting member reads its local links again after each pause of a second, on one processor. The limit of a minute holds for each pass, so a file that no pass reaches is not awaited.
 
 **Test.** `TestCheckOfLinksIsIncompleteUntilAMissingFileIsGivenUp`.

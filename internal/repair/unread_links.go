@@ -30,6 +30,8 @@ func (l *Loop) checkStoredLinks(ctx context.Context) {
 			}
 			l.hasCheckedLinks.Store(true)
 			return
+		} else if !wait.ForDuration(ctx, longInterval) {
+			return
 		}
 	}
 }

@@ -2,6 +2,7 @@ package repair
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"log/slog"
 	"os"
@@ -67,5 +68,25 @@ func TestListOfLossesIsProvisionalUntilTheMemberHasReadItsLinks(t *testing.T) {
 		if isProvisional || len(missing) != 1 || missing[0].After.Height != 1 || missing[0].LastHeight != 2 {
 			t.Errorf("the missing links are %+v, provisional: %t, expected a final list with only height 2", missing, isProvisional)
 		}
+	}
+}
+
+// A node enters the next epoch, or exits, only once the check has returned.
+func TestIncompleteCheckOfLinksEndsWithItsContext(t *testing.T) {
+	t.Parallel()
+	ctx, cancel := context.WithCancel(t.Context())
+	cancel()
+	callCount := 0
+	loop := &Loop{epochs: []*epoch{{Part: openDamagedHistory(t).GetLastPart()}}, Config: Config{
+		HasEngine: func() bool { return true },
+		HasLostVotes: func() bool {
+			if callCount++; callCount > 10 {
+				t.Fatal("the check is repeated, expected that it ends with ctx")
+			}
+			return true
+		},
+	}}
+	if loop.checkStoredLinks(ctx); loop.HasCheckedLinks() {
+		t.Error("HasCheckedLinks is true, expected an incomplete check")
 	}
 }
