@@ -89,9 +89,9 @@ func (c *connection) markAuthenticated() {
 	}
 }
 
-// coverHeader reports whether the current request may keep a header of headerSize.
-func (c *connection) coverHeader() bool {
-	return !c.isAuthenticated || c.headerSize <= smallHeaderSize || c.headerBytes.coverOrEvict(int64(c.headerSize))
+// coverHeader reports whether the current request may keep a header of headerSize, and bufferSize further bytes with it.
+func (c *connection) coverHeader(bufferSize int64) bool {
+	return !c.isAuthenticated || c.headerSize <= smallHeaderSize || c.headerBytes.coverOrEvict(int64(c.headerSize)+bufferSize)
 }
 
 func (c *connection) releaseHeader() {

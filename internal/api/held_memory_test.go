@@ -173,3 +173,15 @@ func TestDetachedReaderLosesNoPipelinedRequest(t *testing.T) {
 		}
 	}
 }
+
+func TestReaderWithALargeTLSBufferIsNotDetachedBeyondTheLimit(t *testing.T) {
+	f, socket := dialCrowdedServer(t, true)
+	blocker, reader := f.server.listener.(*limitedListener).tlsBuffers.newLease(new(connection)), bufio.NewReader(socket)
+	expectEqual(t, "the limit is taken", blocker.tryToCover(tlsBufferLimits.capacity), true)
+	request := "GET /healthz HTTP/1.1\r\nHost: node\r\nX-Padding: " + strings.Repeat("x", 30_000) + "\r\n\r\n"
+	requireValue(io.WriteString(socket, request))(t)
+	expectResponse(t, reader, http.StatusOK, "ok")
+	_, _ = io.WriteString(socket, request) // The read fails too after an error.
+	_, err := reader.ReadByte()
+	expectEqual(t, "the next request is answered", err == nil, false)
+}

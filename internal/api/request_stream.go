@@ -49,8 +49,8 @@ func (s *resumedStream) Read(buffer []byte) (size int, err error) {
 		return 0, header.refuseRequest(s.holder.raw)
 	}
 	if header.computeLimit != nil {
-		// net/http asks for more only if all that it has belongs to the header.
-		if !s.holder.coverHeader() {
+		// net/http asks for more only if all that it has belongs to the header. It grows and copies each line.
+		if !s.holder.coverHeader(s.holder.maxReadSize.Load() + 2*int64(s.holder.headerSize)) {
 			return 0, s.refuseOverload()
 		}
 		defer func() { s.holder.headerSize += size }()

@@ -136,7 +136,7 @@ func (s *Server) serveEndpoint(endpoint *endpoint, response http.ResponseWriter,
 	}
 	if endpoint.role != rolePublic {
 		holder := getConnection(request)
-		if holder.markAuthenticated(); !holder.coverHeader() {
+		if holder.markAuthenticated(); !holder.coverHeader(0) {
 			response.Header().Set("Connection", "close") // A client that reads no refusal would hold the header.
 			return headerLimits.newRefusal()
 		}
