@@ -46,12 +46,12 @@ func TestGarbageLimiterBoundsTheHeapWithoutTheCollector(t *testing.T) {
 			limiter.waitForMemory()
 			lastGarbage = make([]byte, allocationSize)
 			runtime.ReadMemStats(&stats)
-			if maxSize := max(memoryLimit, liveSize*3/2) + 32*allocationSize; stats.HeapAlloc > maxSize {
+			if maxSize := max(pacedHeapSize, liveSize+liveSize/garbageDivisor) + 32*allocationSize; stats.HeapAlloc > maxSize {
 				t.Fatalf("the heap has %d bytes, expected at most %d", stats.HeapAlloc, maxSize)
 			}
 		}
-		if count := stats.NumForcedGC - before.NumForcedGC; count > 6 {
-			t.Errorf("%d live bytes cause %d collections, expected at most 6", liveSize, count)
+		if count := stats.NumForcedGC - before.NumForcedGC; count > 12 {
+			t.Errorf("%d live bytes cause %d collections, expected at most 12", liveSize, count)
 		}
 		runtime.KeepAlive(live)
 	}

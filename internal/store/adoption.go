@@ -19,8 +19,9 @@ import (
 // link is the sum of all heights before it, so a file fits wherever its links extend the heads, whichever store has written it.
 // The store takes the file's order, derives the rows and the index, and refers to the file instead of writing another.
 
-// maxAdoptedFileCount bounds the files that are verified at once, each with about 25 MB of memory and two cores.
-const maxAdoptedFileCount = 5
+// maxAdoptedFileCount bounds the files that are verified at once, each with two cores, about 25 MB of memory,
+// and up to 20 MB of garbage between two calls of WaitForMemory.
+const maxAdoptedFileCount = 3
 
 // Adoption is the parameters of AdoptFiles.
 type Adoption struct {
