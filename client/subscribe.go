@@ -11,6 +11,8 @@ import (
 	"net"
 	"net/http"
 	"net/url"
+	"os"
+	"time"
 
 	"github.com/hillcrest-clearing/quorate/evidence"
 )
@@ -98,6 +100,7 @@ type Subscription struct {
 
 // Subscribe opens a subscription that lasts until ctx ends or Close is called. It fails if the
 // first connection to every node fails, so that a wrong address does not look like an idle stream.
+// It waits for a node that answers, but is slow to read the records whose checksums the position lacks.
 func (c *Client) Subscribe(ctx context.Context, options SubscribeOptions) (*Subscription, error) {
 	options.Position = options.Position.clone()
 	if options.FromNow = options.FromNow && options.Position.IsZero(); options.Position.IsZero() {
@@ -129,7 +132,36 @@ func (s *Subscription) openFirstConnection() error {
 			s.options.Position.After[sender.Member] = sender.DeliveredSequence
 		}
 	}
-	return s.nodes.tryEachNode(func(*Client) error { return s.openConnection() })
+	for {
+		isReading := false
+		err := s.nodes.tryEachNode(func(node *Client) error {
+			err := s.openConnection()
+			isReading = isReading || errors.Is(err, os.ErrDeadlineExceeded) && s.isReadingChecksums(node)
+			return err
+		})
+		if err == nil || !isReading {
+			return err
+		}
+		s.client.config.HandleRetry(err)
+	}
+}
+
+// isReadingChecksums reports whether node, which has not started the stream in time, runs and has records to read for the position.
+// It keeps their checksums, so the next connection continues that work.
+func (s *Subscription) isReadingChecksums(node *Client) bool {
+	const probeTimeout = 2 * time.Second
+	position := &s.options.Position
+	lacksChecksum := position.After == nil
+	for sender, sequence := range position.After {
+		lacksChecksum = lacksChecksum || position.Checksums[sender].Sequence != sequence
+	}
+	if !lacksChecksum {
+		return false
+	}
+	ctx, cancel := context.WithTimeout(s.ctx, probeTimeout)
+	defer cancel()
+	_, err := node.GetStatus(ctx)
+	return err == nil
 }
 
 // waitForCurrentStatus returns the status of the first live node, or else of one that has caught up.

@@ -11,6 +11,9 @@ The Go client's first connection then fails. Later connections and the Python an
 | Send the late checksums in `passed` of a progress line | Released clients ignore a sequence that their position has already, so they would lose the same detection. |
 | A longer timeout for such a request | Each failover from a paused node would take that long while a checksum is missing, which is permanent for a token with read topics. |
 
-**Next step.** Let a request ask for late checksums in progress lines, before any record. That changes the API and all three clients.
+**Fix.** The node keeps the checksums that it has read, so each connection continues the work of the last. The Go client's first connection now retries too, if its position lacks a checksum
+and the node that timed out answers a status request within 2 s. A paused node or a wrong address still fails `Subscribe`, at most 2 s later. The stream starts once the reads have ended.
+
+**Test.** `TestStreamStartsWithoutChecksumsOnASlowDisk`, which also requires all checksums and the next record.
 
 A verified subscription has the opposite trade: it asks for no omitted checksum. It would need the last batch of every sender, which a node that started from a checkpoint may lack.

@@ -4,7 +4,6 @@ import (
 	"testing"
 
 	"github.com/hillcrest-clearing/quorate/client"
-	"github.com/hillcrest-clearing/quorate/internal/testkit/knownbug"
 )
 
 // The response waits 12 s for the records whose checksums the position lacks, and the client waits 10 s for it.
@@ -13,8 +12,8 @@ func TestStreamStartsWithoutChecksumsOnASlowDisk(t *testing.T) {
 	f, position, _ := startSlowDiskFixture(t)
 	position.Checksums = nil
 	subscription, err := f.client.Subscribe(t.Context(), client.SubscribeOptions{Position: position})
-	if err == nil {
-		subscription.Close()
-	}
-	knownbug.ExpectFailure(t, "K291", err)
+	requireNoError(t, err)
+	defer subscription.Close()
+	expectEqual(t, "the checksums of the position", len(subscription.GetPosition().Checksums), memberCount)
+	expectEqual(t, "the next body", readBody(t, subscription), "next")
 }
