@@ -5,6 +5,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"syscall"
 
 	"github.com/hillcrest-clearing/quorate/internal/store/framing"
@@ -22,6 +23,8 @@ type appendFile struct {
 	// writeMutex serializes flush, overwrite and sync, and guards unsynced.
 	writeMutex sync.Mutex
 	unsynced   map[disk.File]bool
+	// hasLostPages is true after a failed sync or writeback. A full disk has its own handling.
+	hasLostPages atomic.Bool
 
 	segmentMutex sync.Mutex
 	segments     map[int64]disk.File
@@ -169,7 +172,7 @@ func (f *appendFile) startWriteback() error {
 	defer f.writeMutex.Unlock()
 	for segment := range f.unsynced {
 		if err := segment.StartWriteback(f.segmentSize); err != nil {
-			return err
+			return f.recordSyncError(err)
 		}
 	}
 	return nil
@@ -186,10 +189,17 @@ func (f *appendFile) syncSegments() error {
 	f.writeMutex.Unlock()
 	for segment := range unsynced {
 		if err := segment.SyncData(); err != nil {
-			return err
+			return f.recordSyncError(err)
 		}
 	}
 	return nil
+}
+
+func (f *appendFile) recordSyncError(err error) error {
+	if !isDiskFull(err) {
+		f.hasLostPages.Store(true)
+	}
+	return err
 }
 
 // skipToNextSegment makes the next frame the first of a segment, and returns its offset. The buffer must be empty.

@@ -45,6 +45,7 @@ type archive struct {
 	// lacksLastFrame is true if the links of the last log frame are omitted, since it may not be synced.
 	lacksLastFrame bool
 	releases       releaseCache
+	replayed       replayedArchives
 	// loadFailure is nil until a stub could not be appended. The archive then takes no further link, and its writer has failed.
 	loadFailure atomic.Pointer[error]
 	// hasWriter is true once the archive may write its buffer.
@@ -180,7 +181,7 @@ func (a *archive) getTimeFloor() evidence.Time {
 }
 
 func (a *archive) close() error {
-	err := errors.Join(a.records.close(), a.rows.close())
+	err := errors.Join(a.records.close(), a.rows.close(), a.replayed.closeArchives())
 	for _, run := range a.runs {
 		err = errors.Join(err, run.Close())
 	}

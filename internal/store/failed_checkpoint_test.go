@@ -9,7 +9,6 @@ import (
 
 	"github.com/hillcrest-clearing/quorate/internal/disk"
 	"github.com/hillcrest-clearing/quorate/internal/testkit/harness/faultnode"
-	"github.com/hillcrest-clearing/quorate/internal/testkit/knownbug"
 )
 
 // archiveFaultFS injects faults only into the archive's segments.
@@ -38,7 +37,6 @@ func TestStoreServesItsRecordsAfterAFailedCheckpoint(t *testing.T) {
 	if err := store.writer.Load().writeCheckpoint(nil); !errors.Is(err, syscall.EIO) {
 		t.Fatalf("the checkpoint has error %v, expected EIO", err)
 	}
-	violation := checkReads(t, store, load.model)
+	requireNoError(t, checkReads(t, store, load.model))
 	requireNoError(t, checkReads(t, store, recoverModel(t, store, load.model)))
-	knownbug.ExpectFailure(t, "F530", violation)
 }

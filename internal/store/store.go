@@ -354,7 +354,7 @@ func readArchive[T any](s *Store, read func(*archive) (T, error)) (result T, err
 	if s.isClosed {
 		return result, ErrClosed
 	}
-	return read(s.archive)
+	return read(s.selectReadableArchive())
 }
 
 // Close writes a checkpoint if the disk is writable, ends all streams and releases the directory.
