@@ -58,7 +58,9 @@ func (f *Follower) runCheckpointCopies(ctx context.Context) {
 	copier := checkpointCopier{follower: f}
 	for wait.ForCondition(ctx, maintenance.Interval, f.freshness.isLive) {
 		copier.copyCheckpoints(ctx)
-		wait.ForDuration(ctx, checkpoint.Period/2)
+		if !wait.ForDuration(ctx, checkpoint.Period/2) {
+			return
+		}
 	}
 }
 
