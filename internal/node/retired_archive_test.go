@@ -1,6 +1,7 @@
 package node
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -43,9 +44,9 @@ func TestRestoredGroupTakesNoArchiveThatRetiredKeysHaveSigned(t *testing.T) {
 // giveUpFile replaces the archive file of h at path by an empty one.
 func (c *cluster) giveUpFile(h *host, path string) {
 	c.t.Helper()
-	empty, err := disktest.Adapt(h.disk).Create(path)
+	empty, err := disktest.Adapt(h.disk).Create(h.disk.PathJoin(h.disk.PathDir(path), "lost"+path[strings.LastIndex(path, "_"):]))
 	c.requireNoError(err)
-	c.requireNoError(empty.Close())
+	c.requireNoError(errors.Join(empty.Close(), h.disk.RemoveAll(path)))
 }
 
 // giveUpUnprovenFiles requires that the group waits for files of h, and gives up those that h names.

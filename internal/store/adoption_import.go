@@ -60,9 +60,9 @@ func (d *adopter) importFiles(ctx context.Context) (hasAdvanced bool, err error)
 func (d *adopter) startImport(ctx context.Context) (*fileImport, error) {
 	state := &d.store.retention
 	files, isOutdated, err := d.compareImportedFiles()
-	if err == nil && (isOutdated || len(files) == 0) && (d.PrecedesRecovery || d.IsGroupIntact == nil || !d.IsGroupIntact()) {
-		if err := d.checkUpperFiles(d.writer.archive.getLinkCount()); err != nil {
-			return nil, fmt.Errorf("import archive files: %w", err)
+	if err == nil && (isOutdated || len(files) == 0) {
+		if err := d.requireUpperFiles(); err != nil {
+			return nil, err
 		}
 	}
 	if err != nil || !isOutdated {
@@ -74,11 +74,24 @@ func (d *adopter) startImport(ctx context.Context) (*fileImport, error) {
 	d.inventory = newFileInventory(files)
 	r := &fileImport{adopter: d, tips: d.store.GetHeads()}
 	tracedFiles, err := d.traceProvenFiles(ctx, files)
+	if err == nil {
+		err = d.requireUpperFiles() // A copy over a file may have started during the trace.
+	}
 	if err != nil {
 		return nil, err
 	}
 	r.queueFiles(tracedFiles)
 	return r, nil
+}
+
+// requireUpperFiles is checkUpperFiles, unless the peers will supply the links of a missing file.
+func (d *adopter) requireUpperFiles() error {
+	if !d.PrecedesRecovery && d.IsGroupIntact != nil && d.IsGroupIntact() {
+		return nil
+	} else if err := d.checkUpperFiles(d.writer.archive.getLinkCount()); err != nil {
+		return fmt.Errorf("import archive files: %w", err)
+	}
+	return nil
 }
 
 // checkUpperFiles returns a periodfile.ErrMissing if a missing file has links above the heads, and within Ends.

@@ -5,7 +5,9 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"os"
+	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -19,10 +21,16 @@ import (
 	"github.com/hillcrest-clearing/quorate/internal/disk/disktest"
 )
 
+// getGivenUpPath returns the path of the empty file with which an operator gives up the file at path.
+func getGivenUpPath(path string) string {
+	return filepath.Join(filepath.Dir(path), "lost"+path[strings.LastIndex(path, "_"):])
+}
+
 // giveUpFile durably replaces path by an empty file, and makes the loss of the data directory durable.
 func (f *adoptionFixture) giveUpFile(path string) {
 	f.t.Helper()
-	empty, err := f.fs.Create(path, vfs.WriteCategoryUnspecified)
+	requireNoError(f.t, f.fs.RemoveAll(path))
+	empty, err := f.fs.Create(getGivenUpPath(path), vfs.WriteCategoryUnspecified)
 	requireNoError(f.t, err)
 	requireNoError(f.t, errors.Join(empty.Sync(), empty.Close()))
 	for _, removed := range []string{path, testDirectory} {

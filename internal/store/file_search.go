@@ -163,6 +163,8 @@ func (f *fileSearch) checkMissingFiles() error {
 	if err != nil {
 		return err
 	}
+	current := f.writer.archive.getProgress()
+	inventory.AddWrittenSpan(f.files, periodfile.Span{First: current.base.linkCount, End: current.copiedCount})
 	return cmp.Or(inventory.CheckContinuity(f.unfound), inventory.CheckNamedFiles(f.unfoundLost))
 }
 

@@ -97,7 +97,7 @@ func TestDamagedPeriodFileIsRepairedFromFilesInAnotherOrder(t *testing.T) {
 	requireNoError(t, errors.Join(store.Close(), f.fs.Rename(testDirectory, "/backup")))
 	archiveBranch(t, f.fs, bySender)
 	requireNoError(t, f.fs.Rename("/backup", testDirectory))
-	f.giveUpFile(f.paths[2])
+	editFile(t, f.fs, f.paths[2], func([]byte) []byte { return nil })
 	requireRepairFromFiles(t, openRetainingStore(t, f.fs, testRetention), f.workload)
 }
 

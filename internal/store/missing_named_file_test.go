@@ -43,7 +43,7 @@ func TestNewestFileIsMissedAfterAPowerLossUntilItIsGivenUp(t *testing.T) {
 	f := newAdoptionFixture(t, 1)
 	f.giveUpFile(f.paths[len(f.paths)-1])
 	f.fs = f.fs.CrashClone(vfs.CrashCloneCfg{})
-	requireNoError(t, f.fs.Remove(f.paths[len(f.paths)-1]))
+	requireNoError(t, f.fs.Remove(getGivenUpPath(f.paths[len(f.paths)-1])))
 	store := openRetainingStore(t, f.fs, testRetention)
 	f.giveUpFile(requireMissingFile(t, f.importArchive(store), f.paths[len(f.paths)-1]))
 	requireNoError(t, f.importArchive(store))

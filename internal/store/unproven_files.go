@@ -83,7 +83,7 @@ func (d *adopter) checkProofs(proven, candidates []*tracedFile) error {
 		return nil
 	}
 	return fmt.Errorf("%d files, from %s to %s, have links that retired keys can sign and that at most f other members have: "+
-		"copy their directory into the archives of more members, or replace them by empty files to give them up",
+		"copy their directory into the archives of more members, or replace each by an empty lost_FIRST-END.export to give it up",
 		len(unproven), d.files.DescribeFile(unproven[0]), d.files.DescribeFile(unproven[len(unproven)-1]))
 }
 

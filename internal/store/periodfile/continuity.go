@@ -10,7 +10,8 @@ import (
 	"strings"
 )
 
-// Two things show that a file is missing: an index or a reference with its name, and a later file, since a store leaves no gap.
+// These show that a file is missing: an index, a reference or an incomplete file with its name, a later file, since a store leaves
+// no gap, and the manifest of the store that has written it.
 
 // locatedSpan is ordinals of directory. It has a Name if it is one file.
 type locatedSpan struct {
@@ -104,6 +105,11 @@ func (d *Directory) listNamedFiles(ordinal uint64) ([]File, error) {
 	return parseFileNames(names), errors.Join(ignoreAbsence(indexError), ignoreAbsence(err))
 }
 
+// AddWrittenSpan adds ordinals for which the store of directory is known to have written files.
+func (i *Inventory) AddWrittenSpan(directory *Directory, span Span) {
+	i.extents = append(i.extents, locatedSpan{File{Span: span}, directory})
+}
+
 // CheckContinuity returns an ErrMissing that names a gap in span for which a store has written a file,
 // and which no directory fills with a file or an empty replacement.
 func (i *Inventory) CheckContinuity(span Span) error {
@@ -116,30 +122,48 @@ func (i *Inventory) CheckContinuity(span Span) error {
 // CheckNamedFiles is CheckContinuity for ordinals that a store may have passed without a file.
 func (i *Inventory) CheckNamedFiles(span Span) error {
 	for _, absent := range i.absent {
-		if !absent.OverlapsSpan(span) {
-			continue
-		}
-		substitutes := &Inventory{}
-		for _, other := range i.present {
-			if !other.OverlapsSpan(absent.Span) {
-				continue
-			} else if err := other.checkSubstitute(absent); err == nil {
-				substitutes.present = append(substitutes.present, other)
-			} else if !errors.Is(err, ErrInvalid) {
-				return fmt.Errorf("%s: %w", other.directory.DescribeFile(other.File), err)
-			}
-		}
-		if err := substitutes.checkCoverage([]locatedSpan{absent}, span); err != nil {
+		if err := i.checkAbsentFile(absent, span); err != nil {
 			return err
+		}
+	}
+	for _, file := range i.present {
+		if !file.OverlapsSpan(span) {
+			continue
+		} else if isIncomplete, err := file.directory.isIncomplete(file.File); err != nil {
+			return fmt.Errorf("%s: %w", file.directory.DescribeFile(file.File), err)
+		} else if !isIncomplete {
+			continue
+		} else if err := i.checkAbsentFile(file, span); err != nil {
+			return fmt.Errorf("%w, and %s is incomplete", err, file.directory.DescribeFile(file.File))
 		}
 	}
 	return nil
 }
 
+// checkAbsentFile returns an ErrMissing unless other files stand for the ordinals of absent that are in span.
+func (i *Inventory) checkAbsentFile(absent locatedSpan, span Span) error {
+	if !absent.OverlapsSpan(span) {
+		return nil
+	}
+	substitutes := &Inventory{}
+	for _, other := range i.present {
+		if !other.OverlapsSpan(absent.Span) {
+			continue
+		} else if err := other.checkSubstitute(absent); err == nil {
+			substitutes.present = append(substitutes.present, other)
+		} else if !errors.Is(err, ErrInvalid) {
+			return fmt.Errorf("%s: %w", other.directory.DescribeFile(other.File), err)
+		}
+	}
+	return substitutes.checkCoverage([]locatedSpan{absent}, span)
+}
+
 // checkSubstitute verifies a file of another directory than absent, unless it is empty. The absent file may be its repair.
 func (s locatedSpan) checkSubstitute(absent locatedSpan) error {
-	if s.directory == absent.directory {
-		return nil
+	if isIncomplete, err := s.directory.isIncomplete(s.File); isIncomplete {
+		return ErrInvalid
+	} else if err != nil || s.directory == absent.directory {
+		return err
 	} else if size, err := s.directory.MeasureFile(s.File); err != nil || size == 0 {
 		return err
 	}
