@@ -116,6 +116,15 @@ func TestRecoveryKeepsSkippedLinksThatAnArchiveHas(t *testing.T) {
 	c.requireLosses(c.hosts, 29)
 }
 
+// damageFileStart overwrites the first bytes of the file at path, and keeps its size.
+func (c *cluster) damageFileStart(h *host, path string) {
+	c.t.Helper()
+	file, err := h.disk.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
+	c.requireNoError(err)
+	_, err = file.WriteAt([]byte("damaged"), 0)
+	c.requireNoError(errors.Join(err, file.Close()))
+}
+
 func TestRestoredGroupKeepsTheFilesAboveADamagedOne(t *testing.T) {
 	t.Parallel()
 	for _, isClosed := range []bool{false, true} {
@@ -126,8 +135,7 @@ func TestRestoredGroupKeepsTheFilesAboveADamagedOne(t *testing.T) {
 			archiving := c.hosts[3]
 			c.archiveLinks(archiving, links)
 			path := listOldFiles(archiving, 12)[0]
-			emptied, err := archiving.disk.Create(path, vfs.WriteCategoryUnspecified)
-			c.requireNoError(errors.Join(err, emptied.Close()))
+			c.damageFileStart(archiving, path)
 			if isClosed {
 				c.closeFirstEpoch(links[29])
 			}

@@ -1,7 +1,6 @@
 package node
 
 import (
-	"errors"
 	"slices"
 	"strings"
 	"testing"
@@ -25,9 +24,8 @@ func TestRestoredGroupUsesTheReplacementOfADamagedNewestFile(t *testing.T) {
 				c.archiveLinks(archiving, links)
 			}
 			path := slices.Max(listExportFiles(archiving.disk, testArchiveDirectory))
-			c.requireNoError(archiving.disk.Rename(path, "/intact"))
-			emptied, err := archiving.disk.Create(path, vfs.WriteCategoryUnspecified)
-			c.requireNoError(errors.Join(err, emptied.Close()))
+			c.requireNoError(vfs.Copy(archiving.disk, path, "/intact"))
+			c.damageFileStart(archiving, path)
 			epochPath := path[:strings.LastIndex(archiving.disk.PathDir(path), "/")]
 			c.requireNoError(archiving.disk.RemoveAll(epochPath + "/ROSTERS"))
 			for _, host := range c.hosts {
