@@ -22,6 +22,8 @@ type History struct {
 	options    store.Options
 	epochs     atomic.Pointer[epochs]
 	remainders remainderCache
+	// knownEpoch is the last epoch that the data directory was known to have had at Open.
+	knownEpoch uint64
 }
 
 // epochs is immutable.
@@ -38,7 +40,7 @@ func Open(options store.Options, owner string, adopted *evidence.RosterFile) (*H
 	if err := CheckCompatibility(options, owner, adopted); err != nil {
 		return nil, err
 	}
-	h := &History{owner: owner, options: options}
+	h := &History{owner: owner, options: options, knownEpoch: store.ReadKnownEpoch(options, adopted.Roster.Epoch)}
 	h.epochs.Store(&epochs{senders: map[string]int{}})
 	if err := h.AddEpochs(adopted); err != nil {
 		return nil, errors.Join(err, h.Close())
@@ -81,7 +83,7 @@ func (h *History) AddEpochs(adopted *evidence.RosterFile) (err error) {
 	next := &epochs{parts: slices.Clone(previous.parts), names: slices.Clone(previous.names), senders: maps.Clone(previous.senders)}
 	for files := adopted.ListEpochs(); len(next.parts) < len(files) && err == nil; {
 		file := files[len(next.parts)]
-		if len(next.parts) > 0 {
+		if len(next.parts) > 0 && file.Roster.Epoch > h.knownEpoch {
 			next.parts[len(next.parts)-1].trustStoredChains(GetStoreOptions(h.options, h.owner, file))
 		}
 		err = h.openPart(next, file)

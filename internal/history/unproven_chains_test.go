@@ -96,3 +96,15 @@ func TestLossOfTheNextEpochsFilesProvesNoChain(t *testing.T) {
 		})
 	}
 }
+
+func TestSuperblockShowsTheLossOfTheNextEpochsDirectory(t *testing.T) {
+	t.Parallel()
+	f, restart := closeAboveShortChain(t)
+	// A copy of the file has another identity than it states.
+	text := []byte("inode 1 born 1\nepoch 2\nstore 9c41d07e52b3a6f8 commits 4\nseal 1\n")
+	if err := os.WriteFile(filepath.Join(f.GetLastPart().Directory, "ORIGIN"), text, 0o600); err != nil {
+		t.Fatal(err)
+	}
+	restart()
+	f.checkReadsFail(t)
+}

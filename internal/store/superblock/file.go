@@ -20,6 +20,8 @@ const linkName = FileName + ".link"
 
 const maxFileSize = 256
 
+const identityFormat = "inode %d born %d\n"
+
 // file is the FileName of one directory.
 type file struct {
 	fs        disk.FS
@@ -41,6 +43,17 @@ func (f file) readListing() (listing, error) {
 		return listing{origin: originCopy}, err
 	}
 	return parseListing(string(text), identity), nil
+}
+
+// ReadVotedEpoch returns the last epoch in which the superblock of directory states a vote, also if it is a copy, or 0.
+func ReadVotedEpoch(fileSystem disk.FS, directory string) (epoch uint64) {
+	opened, err := fileSystem.Open(filepath.Join(directory, FileName))
+	if err != nil {
+		return 0
+	}
+	defer opened.Close()
+	_, _ = fmt.Fscanf(opened, identityFormat+epochFormat, new(uint64), new(int64), &epoch) // Other text states none.
+	return epoch
 }
 
 // writeListing replaces the file atomically and durably.
@@ -82,7 +95,7 @@ func formatIdentity(opened disk.File) (line string, err error) {
 	if opened.Fd() != disk.InvalidFd {
 		inode, birthTime, err = readIdentity(int(opened.Fd()))
 	}
-	return fmt.Sprintf("inode %d born %d\n", inode, birthTime), err
+	return fmt.Sprintf(identityFormat, inode, birthTime), err
 }
 
 func readInode(descriptor int) (uint64, error) {
