@@ -37,3 +37,24 @@ The remaining members restore the same bytes in both, and the removed firm acts 
 | An added member, or a follower | The restored members do not know that it exists, so they cannot wait for it. Its operator can give its rosters to any member as `roster_file`. |
 | A signed successor without a closing | It may never have been applied. It also names the restored epoch as its predecessor, and has no sequence floor, so it cannot follow the recovery. |
 | An empty `epoch-N-*` directory of an earlier release | It has no roster, and an upgrade or an undone epoch leaves the same. A running node of this release adds `ROSTERS` to its own. |
+
+## A copy outside `data_dir`
+
+The common case needs no lost host: the operators restore `data_dir`, and `/etc/quorate` stays. Five real nodes showed it, and the removed firm published again.
+
+**Fix.** A member copies the adopted rosters to `adopted/` beside its node key, under the digest of the first roster. At a start it adopts the copy as it would a peer's rosters. One such host is enough, and the removed firm then got 503.
+The package creates that directory, and the unit may write it.
+
+| Option | Why not |
+| --- | --- |
+| Rewrite `roster_file` | The service account could then change the operator's file, which may hold a successor. |
+| A second `StateDirectory` | It is usually on the disk of `data_dir`, and a node without the unit has none. |
+| Merge the copy into the settings | A conflict would refuse the start. A copy that does not continue the node's rosters is ignored instead. |
+| Adopt its recoveries and upgrades too | They change no member. A second restore from the same backups could no longer undo a mistaken first one. |
+
+**Cost.** One read of the copy at a start and one for each epoch, and one synced write for each change. As with a current `roster_file`, a restore waits for an added member, which `restore_without` ends,
+and for links that retired keys can sign, which `restore_trusted` ends. A node that cannot write there logs a warning, as under the unit of an earlier package.
+
+**Open.** If every earlier member has lost or could not write that directory too, the two runs above remain. The marked test shows that.
+
+**Tests.** `TestRestoreKeepsARemovalThatOneHostHasCopied` and `TestRestoreWithoutEndsTheWaitForAMemberOfACopiedRoster`. The two tests of readers that need an undone addition now remove the copies first.

@@ -20,8 +20,10 @@ func TestInstallCreatesTheDataDirectoryOfTheServiceAccount(t *testing.T) {
 	root := t.TempDir()
 	text := stubs.String() + strings.NewReplacer("/var/", root+"/var/", "/etc/", root+"/etc/").Replace(string(script))
 	output, err := exec.CommandContext(t.Context(), "sh", "-c", text, "postinst", "configure").CombinedOutput()
-	expected := "install -d -m 700 -o quorate -g quorate " + root + "/var/lib/quorate\n"
-	if err != nil || !strings.Contains(string(output), expected) {
-		t.Errorf("postinst ended with %v after %q, expected %q", err, output, expected)
+	for _, directory := range []string{"/var/lib/quorate", "/etc/quorate/adopted"} {
+		expected := "install -d -m 700 -o quorate -g quorate " + root + directory + "\n"
+		if err != nil || !strings.Contains(string(output), expected) {
+			t.Errorf("postinst ended with %v after %q, expected %q", err, output, expected)
+		}
 	}
 }

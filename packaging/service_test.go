@@ -15,3 +15,10 @@ func TestDocumentedUnitStartsWithoutTheArchiveVolume(t *testing.T) {
 		}
 	}
 }
+
+func TestUnitLetsTheNodeCopyItsRosters(t *testing.T) {
+	const expected = "\nReadWritePaths=-/etc/quorate/adopted\n"
+	if text, err := os.ReadFile("quorate.service"); err != nil || !strings.Contains(string(text), expected) {
+		t.Errorf("quorate.service lacks %q (read error: %v)", expected, err)
+	}
+}

@@ -17,6 +17,14 @@ func (s *Settings) GetAdoptedRosterPath() string {
 	return filepath.Join(s.DataDirectory, "roster.json")
 }
 
+// GetRosterCopyPath returns where a member keeps its group's adopted rosters outside data_dir, or "" without a NodeKeyFile.
+func (n *Node) GetRosterCopyPath() string {
+	if n.NodeKeyFile == "" {
+		return ""
+	}
+	return filepath.Join(filepath.Dir(n.NodeKeyFile), "adopted", n.RosterFile.FindEpoch(1).Roster.GetDigest().String()+".json")
+}
+
 // mergeAdoptedRosters sets RosterFile from configured and the data directory.
 func (n *Node) mergeAdoptedRosters(configured *evidence.RosterFile) error {
 	if err := n.restoreKnownAddresses(configured); err != nil {

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"github.com/hillcrest-clearing/quorate/evidence"
 	"github.com/hillcrest-clearing/quorate/internal/config"
 	"github.com/hillcrest-clearing/quorate/internal/wire"
 )
@@ -29,12 +30,17 @@ func (n *Node) getVoterState() wire.VoterState {
 	return state
 }
 
+// findLastSignedEpoch returns file without the recoveries and upgrades at its end.
+func findLastSignedEpoch(file *evidence.RosterFile) *evidence.RosterFile {
+	for file.Roster.IsSelfSuccessor {
+		file = file.Predecessor
+	}
+	return file
+}
+
 // logRestoredMembers follows the start of a recovery's epoch. No node can tell whether the lost history had a later roster.
 func (n *Node) logRestoredMembers() {
-	signed := n.history.ListParts()[n.roster.Epoch-1].File
-	for signed.Roster.IsSelfSuccessor {
-		signed = signed.Predecessor
-	}
+	signed := findLastSignedEpoch(n.history.ListParts()[n.roster.Epoch-1].File)
 	var names []string
 	for _, member := range signed.Roster.Members {
 		names = append(names, member.Name)

@@ -66,6 +66,7 @@ func Open(settings *config.Node, environment Environment) (*Service, error) {
 	node.publisher.EndPause()
 	s.node.Store(node)
 	s.publishing.SetCurrent(node.publisher)
+	s.adoptRosterCopy(settings)
 	if environment.HandleOpen != nil {
 		environment.HandleOpen(s)
 	}
@@ -137,6 +138,7 @@ func (s *Service) runEpoch(ctx context.Context, node *Node) (next *config.Node, 
 	closed := s.history.ListParts()
 	tasks.Go(func() { s.closed.deliverStoredLinks(closed[:len(closed)-1]) })
 	tasks.Go(func() { s.exportUnretainedLinks(node.settings) })
+	tasks.Go(func() { s.updateRosterCopy(node.settings) })
 	tasks.Go(func() { node.publisher.EndPauseWhenReady(ctx) })
 	node.logEpoch()
 	for next == nil && ctx.Err() == nil {

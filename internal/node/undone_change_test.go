@@ -21,6 +21,7 @@ func (c *cluster) checkRosterAfterRestore(changed *evidence.Roster) error {
 	return nil
 }
 
+// No host has a copy of the rosters either, as after the reinstallation of all.
 func TestRestoreKeepsARosterChangeThatNoMemberHas(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 4)
