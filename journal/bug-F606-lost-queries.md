@@ -6,7 +6,7 @@
 A tenth of lost queries also started the backoff again and again, and votes then had no sample.
 
 **The rule.** A later query's sample answers every earlier query, also a poll, and ends its wait. So a caller can repeat an overdue query, and a loss that this repairs counts for nothing.
-A caller gives up after 50 ms or six round trips, which starts the backoff. Servers on the host now get overlapping queries too.
+A caller gave up after 50 ms or six round trips, which started the backoff; [F705](bug-F705-votes-give-up-on-a-short-outage.md) has undone that, with its cost and the tests' bounds below. Servers on the host now get overlapping queries too.
 A client's first query, and one after a failure, is not cut short: it may be an NTS key exchange, which later queries would always overtake.
 
 Four processes with one closed-loop client each, 10 s and then a common freeze of 5 s. One run each, side by side, on 32 virtual cores at a load average of 105. The servers were on loopback, so *before* had no overlapping queries.

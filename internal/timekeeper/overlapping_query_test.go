@@ -154,9 +154,25 @@ func TestRandomLossesDelayNoCallBeyondItsTimeout(t *testing.T) {
 			time.Sleep(time.Second)
 			member.updateState(func() { member.isQueryLost = func() bool { return random.IntN(10) == 0 } })
 			for callCount := 0; callCount < 1000 && !t.Failed(); callCount++ {
-				member.expectSampleWithin(t, max(maxLossDelay, 7*roundTrip))
+				member.expectSampleWithin(t, max(sampleTimeout+sampleTimeoutStep, 7*roundTrip))
 				time.Sleep(3 * time.Millisecond)
 			}
 		})
+	}
+}
+
+// A network often loses packets just after a migration. Depending on the phase, the first lost query is a poll or on demand.
+func TestShortOutageAfterACommonFreezeLeavesNoCallWithoutASample(t *testing.T) {
+	for _, outage := range []time.Duration{35 * time.Millisecond, 95 * time.Millisecond} {
+		for phase := time.Duration(0); phase < defaultPollInterval; phase += 2 * sampleTimeoutStep {
+			synctest.Test(t, func(t *testing.T) {
+				machines := startMachines(t, 4)
+				time.Sleep(phase)
+				endsAt := time.Now().Add(outage)
+				updateMachines(machines, func(member *machine) { member.isQueryLost = func() bool { return time.Now().Before(endsAt) } })
+				freezeMachines(machines, 5*time.Millisecond)
+				machines[0].expectSampleWithin(t, maxLossDelay)
+			})
+		}
 	}
 }

@@ -24,9 +24,8 @@ const (
 	sampleTimeout, sampleTimeoutStep = 50 * time.Millisecond, 10 * time.Millisecond
 	// A node sends one query on demand for each demandCost, after a burst of demandBurst.
 	demandCost, demandBurst = time.Millisecond, 50 * time.Millisecond
-	// A lost query is repeated. But the server may drop queries above some rate, and the polls with them. So a vote without
-	// a sample suspends the requests. Also each query that no later one answers adds lossCost to a debt,
-	// each answer subtracts 1, and a debt above maxLossDebt suspends them.
+	// A lost query is repeated. But the server may drop queries above some rate, and the polls with them. So each query that
+	// no later one answers adds lossCost to a debt, each answer subtracts 1, and a debt above maxLossDebt suspends the requests.
 	lossCost, maxLossDebt = 4, 8
 	// That backoff doubles within these bounds, until backoffResetCount queries have been answered after one.
 	minDemandBackoff, maxDemandBackoff, backoffResetCount = 250 * time.Millisecond, 64 * time.Second, 100
@@ -61,16 +60,16 @@ type sampleRequests struct {
 
 	mutex sync.Mutex
 	// cancelQueries is keyed by the number of a query in flight.
-	cancelQueries         map[uint64]context.CancelFunc
-	backoff               time.Duration
-	lossDebt, answerCount int
+	cancelQueries map[uint64]context.CancelFunc
 
 	// Only pollSource uses the fields below.
 	pollClient    sourceClient
 	budget        ratelimit.Bucket
 	lostPollCount int
+	backoff       time.Duration
 	// banHold is the suspension for the last ban, or 0. It lasts until the counter value banHoldEndsAt.
 	banHold, banHoldEndsAt time.Duration
+	lossDebt, answerCount  int
 }
 
 // numberedSample is the result of the query with the number queryNumber, which starts at 1.
@@ -124,10 +123,8 @@ func (k *Keeper) publishSample(sample clock.Sample, err error, queryNumber uint6
 	}
 }
 
-// recordOutcome updates the backoff after a query on demand, or a wait for one, that has ended with err at the counter value now.
+// recordOutcome updates the backoff after a query on demand that has ended with err at the counter value now.
 func (r *sampleRequests) recordOutcome(err error, now time.Duration) {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
 	if err == nil {
 		r.lossDebt = max(0, r.lossDebt-1)
 		if r.answerCount++; r.answerCount == backoffResetCount {
@@ -135,8 +132,7 @@ func (r *sampleRequests) recordOutcome(err error, now time.Duration) {
 		}
 		return
 	}
-	isLoss := errors.Is(err, context.DeadlineExceeded)
-	if r.lossDebt += lossCost; (r.lossDebt > maxLossDebt || !isLoss) && int64(now) >= r.suspendedUntil.Load() {
+	if r.lossDebt += lossCost; r.lossDebt > maxLossDebt || !errors.Is(err, context.DeadlineExceeded) {
 		// The burst that a rate limit allows after the backoff does not pay this debt.
 		r.backoff, r.lossDebt, r.answerCount = min(max(2*r.backoff, minDemandBackoff), maxDemandBackoff), 2*maxLossDebt, 0
 		r.suspendedUntil.Store(int64(now + r.backoff))
@@ -246,7 +242,7 @@ func (k *Keeper) waitForAnswer(request sampleRequest, timeout time.Duration) (*n
 	}
 }
 
-// getSampleTimeout returns how long a member with f > 0 waits for a sample. A key exchange of NTS takes four round trips.
+// getSampleTimeout returns the timeout of a query on demand. A key exchange of NTS takes four round trips.
 func (r *sampleRequests) getSampleTimeout() time.Duration {
 	const roundTripCount = 6
 	return max(sampleTimeout, roundTripCount*time.Duration(r.pollDuration.Load()))
@@ -260,14 +256,7 @@ func (k *Keeper) getMaxSampleWait() time.Duration { return checkTimeout + k.conf
 // The bound omits the result of computeExcessWidth.
 func (k *Keeper) QuerySource() (getLatest func(counterValue time.Duration) evidence.Time) {
 	if request, isRequested := k.requestSample(); isRequested {
-		timeout, hasFaultBound := k.getMaxSampleWait(), k.config.Roster.GetFaultBound() > 0
-		if hasFaultBound {
-			timeout = min(timeout, k.requests.getSampleTimeout())
-		}
-		sample, err := k.waitForAnswer(request, timeout)
-		if now := k.config.Counter.Read(); errors.Is(err, errNoSample) && hasFaultBound && k.IsSourceResponsive(now) {
-			k.requests.recordOutcome(err, now)
-		} else if err == nil && !k.isOutvoted(sample) {
+		if sample, err := k.waitForAnswer(request, k.getMaxSampleWait()); err == nil && !k.isOutvoted(sample) {
 			excess := k.computeExcessWidth(sample.Sample)
 			return func(counterValue time.Duration) evidence.Time {
 				return k.projectSample(sample.Sample, counterValue).Latest.Add(-excess)

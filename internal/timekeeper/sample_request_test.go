@@ -165,8 +165,8 @@ func TestUnresponsiveSourceDelaysFewCalls(t *testing.T) {
 	}
 }
 
-// maxLossDelay is the longest wait for a nearby source, whatever it loses.
-const maxLossDelay = sampleTimeout + sampleTimeoutStep
+// maxLossDelay is the wait for a lost poll and two repetitions.
+const maxLossDelay = defaultPollInterval + 2*sampleTimeout
 
 // Depending on the phase, the first lost query is a poll or on demand.
 func TestSilentSourceDelaysFewCalls(t *testing.T) {
@@ -175,7 +175,8 @@ func TestSilentSourceDelaysFewCalls(t *testing.T) {
 			member := startMachines(t, 4)[0]
 			time.Sleep(phase)
 			member.updateState(func() { member.sourceDelay = time.Hour })
-			if _, timeoutCount := member.querySourceRepeatedly(t, 1, 3*time.Second, maxLossDelay); timeoutCount > 2 {
+			// The poll after a lost one has twice the timeout.
+			if _, timeoutCount := member.querySourceRepeatedly(t, 1, 3*time.Second, maxLossDelay+2*defaultPollInterval); timeoutCount > 2 {
 				t.Errorf("%d timeouts, expected at most 2", timeoutCount)
 			}
 		})
