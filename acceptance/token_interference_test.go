@@ -47,17 +47,48 @@ func TestReadTokenBlocksNoPublish(t *testing.T) {
 	startNodes(t, n)
 	waitUntilReady(t, n)
 	reader.sendUntilAccepted(t, "/v1/outcome?id=unused", "").requireState(t, "dropped")
-	status, text := publishAfterCall(t, n, encodeJSON(object{"id": "halt", "body": "halt"}), func() {
-		// The node refuses once the upload has outlasted its wait, since the upload may have the id.
-		if outcome := reader.sendRequest("/v1/outcome?id=halt", ""); !outcome.isRefusal() {
-			t.Errorf("the outcome during the upload is %s, expected a refusal", outcome.body)
+	var id string
+	waitUntil(t, "a publish is accepted after an outcome request has waited for it", func() (hasWaited bool) {
+		id += "halt"
+		status, text := publishAfterCall(t, n, encodeJSON(object{"id": id, "body": "halt"}), func() {
+			// The node refuses once the upload has outlasted its wait, since the upload may have the id.
+			outcome := reader.sendRequest("/v1/outcome?id="+id, "")
+			if hasWaited = strings.Contains(string(outcome.body), "still being uploaded"); !outcome.isRefusal() {
+				t.Fatalf("the outcome during the upload is %s, expected a refusal", outcome.body)
+			}
+		})
+		if strings.Contains(text, "reported as dropped") {
+			t.Fatalf("the publish has status %d: %s", status, text)
 		}
+		return hasWaited && status == http.StatusCreated
 	})
-	if strings.Contains(text, "reported as dropped") {
-		t.Fatalf("the publish has status %d: %s", status, text)
+	reader.sendUntilAccepted(t, "/v1/outcome?id="+id, "").requireState(t, "delivered")
+}
+
+// The upload's token gains the other ids while it lasts, after one of them was reported as dropped.
+func TestUploadDelaysNoOutcomeOfAnotherIDPrefix(t *testing.T) {
+	t.Parallel()
+	n := initCluster(t, 1).nodes[0]
+	desk := &node{name: "desk", url: n.url, token: "token-of-the-equities-desk"}
+	reader := &node{name: "reader", url: n.url, token: "read-token-of-another-desk"}
+	setLimits := func(limits string) {
+		requireNoError(t, os.WriteFile(n.getPath("new-token"), []byte(n.token+"\n"+desk.token+" name=equities"+limits+"\n"), 0o600))
+		requireNoError(t, os.Rename(n.getPath("new-token"), n.getPath("api-token")))
 	}
-	n.sendUntilAccepted(t, "/v1/bulletins", encodeJSON(object{"id": "halt", "body": "halt"}))
-	reader.sendUntilAccepted(t, "/v1/outcome?id=halt", "").requireState(t, "delivered")
+	setLimits(" id-prefix=eq-")
+	n.flags = append(n.flags, "--read-token-file", writeTemporaryFile(t, []byte(reader.token+"\n")))
+	startNodes(t, n)
+	waitUntilReady(t, n)
+	status, text := publishAfterCall(t, desk, encodeJSON(object{"id": "fx-halt", "body": "halt"}), func() {
+		reader.sendUntilAccepted(t, "/v1/outcome?id=fx-halt", "").requireState(t, "dropped")
+		setLimits("")
+		waitUntil(t, "the token has all ids", func() bool {
+			return desk.sendRequest("/v1/bulletins", encodeJSON(object{"id": "fx-other", "body": "halt"})).status/100 == 2
+		})
+	})
+	if status != http.StatusServiceUnavailable || !strings.Contains(text, "id-prefix has changed") {
+		t.Errorf("the publish has status %d: %s, expected a refusal", status, text)
+	}
 }
 
 func (r response) requireState(t *testing.T, state string) {
@@ -87,8 +118,12 @@ func TestRefusedPublishesAddNoSubmitLine(t *testing.T) {
 			t.Fatalf("the repetition with the body %s has status %d, expected %d", body, actual.status, expected)
 		}
 	}
+	expired := encodeJSON(object{"id": "late", "body": "halt", "not_after": "2020-01-01T00:00:00Z"})
+	if actual := desk.sendUntilAccepted(t, "/v1/bulletins", expired); actual.status != http.StatusGone {
+		t.Fatalf("the expired bulletin has status %d, expected %d", actual.status, http.StatusGone)
+	}
 	if count := countLines(); acceptedCount == 0 || count != acceptedCount {
-		t.Errorf("the log has %d submit lines after the bulletin, and %d after a retry and a conflict", acceptedCount, count)
+		t.Errorf("the log has %d submit lines after the bulletin, and %d after a retry, a conflict and an expiry", acceptedCount, count)
 	}
 }
 

@@ -3,6 +3,7 @@ package api
 import (
 	"fmt"
 	"io"
+	"sync"
 	"testing"
 
 	"github.com/hillcrest-clearing/quorate/client"
@@ -83,4 +84,20 @@ func TestPublishIsAnnouncedBeforeItsBodyHasArrived(t *testing.T) {
 		requireNoError(t, writer.Close())
 		(<-responses).requireStatus(201)
 	}
+}
+
+func TestOutcomesThatAwaitAnUploadHoldNoLookupSlot(t *testing.T) {
+	f := startFixture(t)
+	f.sendRequest("POST /v1/bulletins", `{"id": "own", "body": "x"}`).requireStatus(201)
+	uploadsDone := make(chan struct{})
+	f.updateState(func() { f.uploadsDone = uploadsDone })
+	var group sync.WaitGroup
+	defer group.Wait()
+	defer close(uploadsDone)
+	for range lookupLimits.capacity {
+		expectedCount := f.uploadWaitCount.Load() + 1
+		group.Go(func() { f.sendRequest("GET /v1/outcome?id=absent", "", "Authorization", "Bearer "+readToken) })
+		waitUntil(t, "a call of WaitForArrivals", func() bool { return f.uploadWaitCount.Load() == expectedCount })
+	}
+	f.sendRequest("GET /v1/outcome?id=own", "").requireStatus(200)
 }

@@ -60,6 +60,9 @@ type testBackend struct {
 	// checkpointError, if set, is the result of CollectCheckpoint.
 	checkpointError error
 	arrivalCount    atomic.Int64
+	// uploadsDone, if not nil, blocks WaitForArrivals until it is closed.
+	uploadsDone     chan struct{}
+	uploadWaitCount atomic.Int64
 	// pendingID and unsettledError determine the result of IsPending.
 	pendingID      string
 	unsettledError error
@@ -199,12 +202,19 @@ func (b *testBackend) FetchRecords(context.Context, map[int]uint64) (records map
 	return records
 }
 
-func (b *testBackend) BeginPublish(ctx context.Context) (context.Context, func()) {
+func (b *testBackend) BeginPublish(ctx context.Context, _ string) (context.Context, func()) {
 	b.arrivalCount.Add(1)
 	return ctx, func() {}
 }
 
-func (b *testBackend) WaitForArrivals(context.Context) error { return nil }
+func (b *testBackend) WaitForArrivals(context.Context, string) error {
+	var uploadsDone chan struct{}
+	b.updateState(func() { uploadsDone = b.uploadsDone })
+	if b.uploadWaitCount.Add(1); uploadsDone != nil {
+		<-uploadsDone
+	}
+	return nil
+}
 
 func (b *testBackend) IsPending(id string, _ bool) (isPending bool, err error) {
 	b.updateState(func() { isPending, err = id == b.pendingID, b.unsettledError })

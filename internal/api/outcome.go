@@ -2,6 +2,7 @@ package api
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math"
 	"net/http"
@@ -14,7 +15,11 @@ import (
 	"github.com/hillcrest-clearing/quorate/internal/timeslice"
 )
 
+var errMustAwaitUploads = errors.New("a request that is still being uploaded may have the id")
+
 // handleGetOutcome asks the backend before it searches, so that it cannot miss a bulletin that is delivered in between.
+// It reports an id as dropped only if no request that is still being uploaded can deliver it.
+// A token that may publish the id has such a request refused. Any other gets errMustAwaitUploads first.
 func (s *Server) handleGetOutcome(response http.ResponseWriter, request *http.Request, query *parameters) error {
 	outcome, fromTime := client.Outcome{ID: query.readLabel("id")}, query.readTimeSpan("from_time").Earliest
 	if outcome.ID == "" {
@@ -23,15 +28,6 @@ func (s *Server) handleGetOutcome(response http.ResponseWriter, request *http.Re
 	if query.err != nil {
 		return query.err
 	}
-	return s.answerOutcome(response, request, query, outcome, fromTime, false)
-}
-
-// answerOutcome reports an id as dropped only if no request that is still being uploaded can deliver it. A token that may
-// publish the id has such a request refused. Any other waits for the uploads, and then asks again with hasAwaitedUploads.
-func (s *Server) answerOutcome(
-	response http.ResponseWriter, request *http.Request, query *parameters, outcome client.Outcome, fromTime evidence.Time,
-	hasAwaitedUploads bool,
-) error {
 	backend, ownsID := s.getBackend(), !query.token.isReadOnly && strings.HasPrefix(outcome.ID, query.token.IDPrefix)
 	self, isMember := s.history.FindSender(backend.GetRoster().Members[backend.GetSelf()].Name)
 	if !isMember {
@@ -74,22 +70,29 @@ func (s *Server) answerOutcome(
 	case len(gaps) > 0:
 		return toStorageProblem(fmt.Errorf("%w, and one may have this id: set from_time (--from-time) to its first use, if that was later",
 			gaps[len(gaps)-1]))
-	case !ownsID && !hasAwaitedUploads:
-		if err := waitForUploads(request.Context(), backend); err != nil {
-			return err
-		}
-		return s.answerOutcome(response, request, query, outcome, fromTime, true)
+	case !ownsID && !query.hasAwaitedUploads:
+		return errMustAwaitUploads
 	default:
 		outcome.State = client.StateDropped
 	}
 	return writeOutcome(response, query.token, &outcome)
 }
 
-func waitForUploads(ctx context.Context, backend Backend) error {
-	timeslice.GetTask(ctx).ReleaseSlice()
-	ctx, cancel := context.WithTimeout(ctx, defaultWaitTimeout)
-	defer cancel()
-	return backend.WaitForArrivals(ctx)
+// newOutcomeHandler runs lookup, and again after errMustAwaitUploads. So a request holds no slot while it waits for a slow client.
+func (s *Server) newOutcomeHandler(lookup *endpoint) handlerFunc {
+	return func(response http.ResponseWriter, request *http.Request, query *parameters) error {
+		if err := lookup.runHandler(response, request, query); !errors.Is(err, errMustAwaitUploads) {
+			return err
+		}
+		defer s.watchToken(request, query.token).Stop()
+		ctx, cancel := context.WithTimeout(request.Context(), defaultWaitTimeout)
+		defer cancel()
+		if err := s.getBackend().WaitForArrivals(ctx, query.readLabel("id")); err != nil {
+			return err
+		}
+		query.hasAwaitedUploads = true
+		return lookup.runHandler(response, request, query)
+	}
 }
 
 func writeOutcome(response http.ResponseWriter, reader *token, outcome *client.Outcome) error {

@@ -33,6 +33,8 @@ type parameters struct {
 	completeness *client.Completeness
 	// needsCurrentStore makes confirmCompleteness wait for the peers even if the request allows a stale answer.
 	needsCurrentStore bool
+	// hasAwaitedUploads is true once the publish requests that preceded this request are decoded.
+	hasAwaitedUploads bool
 	// unknownSender is the name in the request that is in no roster of history, if that is the handler's error.
 	unknownSender string
 }

@@ -43,7 +43,7 @@ func (r *publishRequest) addItem(item *client.Item) {
 func (s *Server) handlePublish(response http.ResponseWriter, request *http.Request, query *parameters) error {
 	body := s.newUpload(request)
 	defer body.releaseBytes()
-	ctx, endPublish := s.getBackend().BeginPublish(request.Context())
+	ctx, endPublish := s.getBackend().BeginPublish(request.Context(), query.token.IDPrefix)
 	defer endPublish()
 	decoded, err := s.readContents(response, request, query, body, maxPublishSize, s.decodeSingle)
 	if err != nil {
@@ -68,7 +68,7 @@ func (s *Server) handlePublish(response http.ResponseWriter, request *http.Reque
 func (s *Server) handlePublishBatch(response http.ResponseWriter, request *http.Request, query *parameters) error {
 	body := s.newUpload(request)
 	defer body.releaseBytes()
-	ctx, endPublish := s.getBackend().BeginPublish(request.Context())
+	ctx, endPublish := s.getBackend().BeginPublish(request.Context(), query.token.IDPrefix)
 	defer endPublish()
 	decoded, err := s.readContents(response, request, query, body, client.MaxBatchSize, s.decodeBatch)
 	if err != nil {
@@ -160,6 +160,8 @@ func (s *Server) readContents(
 	current, err := s.tokens.authorizeRequest(request, rolePublish)
 	if err != nil {
 		return publishRequest{}, err
+	} else if !strings.HasPrefix(current.IDPrefix, query.token.IDPrefix) { // An outcome for another id has not waited for this request.
+		return publishRequest{}, newProblem(client.CodeCatchingUp, "the token's id-prefix has changed during this request: send it again")
 	}
 	query.token = current
 	if len(data) > bulkRequestSize {

@@ -38,6 +38,7 @@ func (s *Server) listEndpoints() []endpoint {
 	timed := func(handle handlerFunc) handlerFunc { return s.requireMember(client.CodeNotFound, handle) }
 	followers, links := newPool(evidenceLimits), s.refuseConflicts(s.scheduleRead(timeslice.Stream, s.handleGetLinks))
 	entries := s.refuseConflicts(s.scheduleRead(timeslice.Stream, s.handleGetEntries))
+	outcome := s.newOutcomeHandler(&endpoint{slots: lookups, handle: write(read(s.handleGetOutcome))})
 	streams := newPool(streamLimits)
 	if s.follower != nil {
 		streams = newPool(followerStreamLimits)
@@ -48,7 +49,7 @@ func (s *Server) listEndpoints() []endpoint {
 		{get, "/v1/bulletins", roleReadTopics, queryParameterNames, newPool(queryLimits), read(s.handleQuery)},
 		{get, "/v1/bulletins/{sender}/{sequence}", roleReadTopics, lookupParameterNames, lookups, read(s.handleGetRecord)},
 		{get, "/v1/bulletins/{sender}/{sequence}/proof", roleReadTopics, lookupParameterNames, lookups, read(s.handleGetProof)},
-		{get, "/v1/outcome", roleReadTopics, []string{"id", "from_time"}, lookups, write(read(s.handleGetOutcome))},
+		{get, "/v1/outcome", roleReadTopics, []string{"id", "from_time"}, nil, outcome},
 		{get, "/v1/stream", roleReadTopics, streamParameterNames, streams, stream},
 		{get, "/v1/export", roleRead, exportParameterNames, exports, read(s.handleExport)},
 		{get, "/v1/evidence/links", roleRead, []string{"epoch", "heights", "stream"}, followers, links},

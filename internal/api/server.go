@@ -47,10 +47,10 @@ type Source interface {
 // Backend is a member's node, in one epoch. *node.Node satisfies it.
 type Backend interface {
 	Source
-	BeginPublish(ctx context.Context) (_ context.Context, endPublish func())
+	BeginPublish(ctx context.Context, idPrefix string) (_ context.Context, endPublish func())
 	Publish(ctx context.Context, contents []evidence.Content, notAfters ...evidence.Time) ([]publish.Result, error)
 	IsPending(id string, refusesUndecoded bool) (bool, error)
-	WaitForArrivals(ctx context.Context) error
+	WaitForArrivals(ctx context.Context, id string) error
 	FindSkippedRecord(ctx context.Context, id string) (*evidence.Record, error)
 	IsOverloaded(client *publish.Client) bool
 	GetStatus() node.Status

@@ -40,11 +40,11 @@ func TestNoEarlierAttemptIsDeliveredAfterADrop(t *testing.T) {
 	sender := c.hosts[1]
 
 	t.Run("request that is still being read", func(t *testing.T) {
-		outcomeCtx, endOutcome := sender.BeginPublish(t.Context())
+		outcomeCtx, endOutcome := sender.BeginPublish(t.Context(), "")
 		defer endOutcome()
-		expiryCtx, endExpiry := sender.BeginPublish(t.Context())
+		expiryCtx, endExpiry := sender.BeginPublish(t.Context(), "")
 		defer endExpiry()
-		otherCtx, endOther := sender.BeginPublish(t.Context())
+		otherCtx, endOther := sender.BeginPublish(t.Context(), "")
 		defer endOther()
 		c.waitUntil("a settled outcome", func() bool {
 			isPending, err := sender.IsPending("asked", true)

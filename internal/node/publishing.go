@@ -34,8 +34,8 @@ func (n *Node) Publish(ctx context.Context, contents []evidence.Content, notAfte
 }
 
 // BeginPublish is that of publish.Process.
-func (n *Node) BeginPublish(ctx context.Context) (_ context.Context, endPublish func()) {
-	return n.service.publishing.BeginPublish(ctx)
+func (n *Node) BeginPublish(ctx context.Context, idPrefix string) (_ context.Context, endPublish func()) {
+	return n.service.publishing.BeginPublish(ctx, idPrefix)
 }
 
 // IsPending is that of publish.Publisher.
@@ -44,8 +44,8 @@ func (n *Node) IsPending(id string, refusesUndecoded bool) (bool, error) {
 }
 
 // WaitForArrivals is that of publish.Process.
-func (n *Node) WaitForArrivals(ctx context.Context) error {
-	return n.service.publishing.WaitForArrivals(ctx)
+func (n *Node) WaitForArrivals(ctx context.Context, id string) error {
+	return n.service.publishing.WaitForArrivals(ctx, id)
 }
 
 // IsOverloaded reports whether Publish would now refuse any new content of client as an overload.

@@ -173,7 +173,7 @@ func TestRequestThatArrivedBeforeATakeoverIsRefused(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 4)
 	first := c.hosts[3]
-	ctx, endPublish := first.BeginPublish(t.Context())
+	ctx, endPublish := first.BeginPublish(t.Context(), "")
 	defer endPublish()
 	c.takeOverUnnoticed(first, "halt")
 	first.ignoresBroadcast.Store(false)
@@ -189,7 +189,7 @@ func TestRequestDoesNotOutliveATakeoverInAClosedEpoch(t *testing.T) {
 	first := c.hosts[3]
 	first.droppedKind.Store(uint32(wire.KindSubmit))
 	first.ignoresBroadcast.Store(true)
-	ctx, endPublish := first.BeginPublish(t.Context())
+	ctx, endPublish := first.BeginPublish(t.Context(), "")
 	defer endPublish()
 	waitForLost := c.startAdmittedPublish(first, []string{"lost"})
 	c.takeOverUnnoticed(first, "standby")
@@ -212,7 +212,7 @@ func TestRequestThatArrivedBeforeTheFirstOpeningIsRefused(t *testing.T) {
 	sender.stop()
 	sender.droppedKind.Store(uint32(wire.KindQuery))
 	c.startNode(sender)
-	ctx, endPublish := sender.BeginPublish(t.Context())
+	ctx, endPublish := sender.BeginPublish(t.Context(), "")
 	defer endPublish()
 	sender.droppedKind.Store(0)
 	c.publishBulletins(sender, "resume")
@@ -226,7 +226,7 @@ func TestRequestOutlivesTheOpeningOfAMembersFirstProcess(t *testing.T) {
 	c := newCluster(t, 4)
 	sender := c.hosts[3]
 	c.startNode(sender)
-	ctx, endPublish := sender.BeginPublish(t.Context())
+	ctx, endPublish := sender.BeginPublish(t.Context(), "")
 	defer endPublish()
 	for _, peer := range c.hosts[:3] {
 		c.startNode(peer)
@@ -243,7 +243,7 @@ func TestRequestOutlivesTheOpeningsOfItsOwnProcess(t *testing.T) {
 	sender.stop()
 	c.startNode(sender)
 	c.waitUntilReady(sender)
-	ctx, endPublish := sender.BeginPublish(t.Context())
+	ctx, endPublish := sender.BeginPublish(t.Context(), "")
 	defer endPublish()
 	for _, id := range []string{"first", "second", "third"} {
 		c.publishBulletins(sender, id)

@@ -4,14 +4,14 @@ import (
 	"context"
 	"maps"
 	"slices"
+	"strings"
 	"sync"
-	"time"
 
 	"github.com/hillcrest-clearing/quorate/internal/nodeerror"
 	"github.com/hillcrest-clearing/quorate/internal/wait"
 )
 
-// maxDroppedIDCount bounds publishCalls.droppedBefore. Beyond it, the requests that it would refuse are refused whatever their ids.
+// maxDroppedIDCount bounds publishCalls.droppedBefore. Beyond it, a request is refused if its idPrefix admits a dropped id.
 const maxDroppedIDCount = 1 << 15
 
 // publishCalls orders the requests that share an id, across epochs, so that none is published after a later one has heard "dropped".
@@ -20,35 +20,51 @@ type publishCalls struct {
 	mutex       sync.Mutex
 	lastArrival uint64
 	// uncheckedArrivals are those of the requests that have not been compared with droppedBefore.
-	uncheckedArrivals map[uint64]struct{}
+	uncheckedArrivals map[uint64]*uncheckedArrival
 	// queues maps an id to the calls in progress that have it, oldest first.
 	queues map[string][]*publishCall
-	// A request is refused if its arrival is below refusedBefore, or below droppedBefore for one of its ids.
+	// A request is refused if its arrival is below droppedBefore for one of its ids.
 	droppedBefore map[string]uint64
-	refusedBefore uint64
+}
+
+// uncheckedArrival is a request whose ids all start with idPrefix.
+type uncheckedArrival struct {
+	idPrefix string
+	// decoded is closed, and set to nil, once the request's ids are in queues or it has ended.
+	decoded chan struct{}
+	// isRefused is true if droppedBefore has lost an entry that may refuse the request.
+	isRefused bool
+}
+
+// markDecoded requires the mutex. a may be nil.
+func (a *uncheckedArrival) markDecoded() {
+	if a != nil && a.decoded != nil {
+		close(a.decoded)
+		a.decoded = nil
+	}
 }
 
 type arrivalKey struct{}
 
-// BeginPublish notes the arrival of a request whose ids are not known yet. The caller passes
+// BeginPublish notes the arrival of a request whose ids are not known yet, but start with idPrefix. The caller passes
 // the returned context, or one derived from it, to one call of Publish, and then calls endPublish.
-func (s *Process) BeginPublish(ctx context.Context) (_ context.Context, endPublish func()) {
-	return s.calls.beginArrival(s.ownership.recordArrival(ctx))
+func (s *Process) BeginPublish(ctx context.Context, idPrefix string) (_ context.Context, endPublish func()) {
+	return s.calls.beginArrival(s.ownership.recordArrival(ctx), idPrefix)
 }
 
 // beginArrival keeps the arrival of ctx, if it has one.
-func (c *publishCalls) beginArrival(ctx context.Context) (_ context.Context, endArrival func()) {
+func (c *publishCalls) beginArrival(ctx context.Context, idPrefix string) (_ context.Context, endArrival func()) {
 	if ctx.Value(arrivalKey{}) != nil {
 		return ctx, func() {}
 	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if c.queues == nil {
-		c.uncheckedArrivals, c.queues, c.droppedBefore = map[uint64]struct{}{}, map[string][]*publishCall{}, map[string]uint64{}
+		c.uncheckedArrivals, c.queues, c.droppedBefore = map[uint64]*uncheckedArrival{}, map[string][]*publishCall{}, map[string]uint64{}
 	}
 	c.lastArrival++
 	arrival := c.lastArrival
-	c.uncheckedArrivals[arrival] = struct{}{}
+	c.uncheckedArrivals[arrival] = &uncheckedArrival{idPrefix: idPrefix, decoded: make(chan struct{})}
 	return context.WithValue(ctx, arrivalKey{}, arrival), func() {
 		c.mutex.Lock()
 		defer c.mutex.Unlock()
@@ -58,6 +74,7 @@ func (c *publishCalls) beginArrival(ctx context.Context) (_ context.Context, end
 
 // removeArrival requires the mutex.
 func (c *publishCalls) removeArrival(arrival uint64) {
+	c.uncheckedArrivals[arrival].markDecoded()
 	if delete(c.uncheckedArrivals, arrival); len(c.uncheckedArrivals) == 0 && len(c.droppedBefore) > 0 {
 		c.droppedBefore = map[string]uint64{}
 	}
@@ -76,7 +93,7 @@ func (c *publishCalls) admitCall(ctx context.Context, call *publishCall) error {
 	defer c.mutex.Unlock()
 	defer c.removeArrival(call.arrival)
 	for id := range call.firstIndexes {
-		if call.arrival < max(c.refusedBefore, c.droppedBefore[id]) {
+		if call.arrival < c.droppedBefore[id] || c.uncheckedArrivals[call.arrival].isRefused {
 			return nodeerror.ErrReportedDropped
 		}
 	}
@@ -86,6 +103,7 @@ func (c *publishCalls) admitCall(ctx context.Context, call *publishCall) error {
 func (c *publishCalls) addCall(call *publishCall) (earlierCalls []*publishCall) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
+	c.uncheckedArrivals[call.arrival].markDecoded()
 	earlierSet := map[*publishCall]struct{}{}
 	for id := range call.firstIndexes {
 		for _, earlier := range c.queues[id] {
@@ -120,25 +138,25 @@ func (c *publishCalls) hasCall(id string, refusesUndecoded bool) bool {
 	return len(c.queues[id]) > 0
 }
 
-// WaitForArrivals returns nil once each request that has arrived so far has ended, or is known to IsPending.
-func (s *Process) WaitForArrivals(ctx context.Context) error {
-	const pollInterval = 2 * time.Millisecond
-	c := &s.calls
-	c.mutex.Lock()
-	arrivals := slices.Collect(maps.Keys(c.uncheckedArrivals))
-	c.mutex.Unlock()
-	isChecked := func(arrival uint64) bool {
-		c.mutex.Lock()
-		defer c.mutex.Unlock()
-		_, isUnchecked := c.uncheckedArrivals[arrival]
-		return !isUnchecked
-	}
-	for _, arrival := range arrivals {
-		if !wait.ForCondition(ctx, pollInterval, func() bool { return isChecked(arrival) }) {
+// WaitForArrivals returns nil once each request that has arrived so far, and may have id, has ended or is known to IsPending.
+func (s *Process) WaitForArrivals(ctx context.Context, id string) error {
+	for _, decoded := range s.calls.listUndecoded(id) {
+		if _, ok := wait.ForValue(ctx, decoded); !ok {
 			return nodeerror.ErrUploadInProgress
 		}
 	}
 	return nil
+}
+
+func (c *publishCalls) listUndecoded(id string) (signals []chan struct{}) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for _, unchecked := range c.uncheckedArrivals {
+		if unchecked.decoded != nil && strings.HasPrefix(id, unchecked.idPrefix) {
+			signals = append(signals, unchecked.decoded)
+		}
+	}
+	return signals
 }
 
 // markDropped requires the mutex. It refuses the requests with one of ids whose arrivals are below arrival.
@@ -155,6 +173,17 @@ func (c *publishCalls) markDropped(arrival uint64, ids ...string) {
 	oldestArrival := slices.Min(slices.Collect(maps.Keys(c.uncheckedArrivals)))
 	maps.DeleteFunc(c.droppedBefore, func(_ string, before uint64) bool { return before <= oldestArrival })
 	if len(c.droppedBefore) > maxDroppedIDCount/2 {
-		c.droppedBefore, c.refusedBefore = map[string]uint64{}, c.lastArrival+1
+		c.clearDroppedIDs()
 	}
+}
+
+// clearDroppedIDs requires the mutex. It refuses each request that may have an id of droppedBefore.
+func (c *publishCalls) clearDroppedIDs() {
+	ids := slices.Sorted(maps.Keys(c.droppedBefore))
+	for _, unchecked := range c.uncheckedArrivals {
+		if index, _ := slices.BinarySearch(ids, unchecked.idPrefix); index < len(ids) && strings.HasPrefix(ids[index], unchecked.idPrefix) {
+			unchecked.isRefused = true
+		}
+	}
+	c.droppedBefore = map[string]uint64{}
 }

@@ -38,7 +38,7 @@ func WithClient(ctx context.Context, client *Client) context.Context {
 
 type admissionKey struct{}
 
-// WithAdmission returns a context whose call of Publish runs admit, at most once, when it has a new bulletin
+// WithAdmission returns a context whose call of Publish runs admit, at most once, when it has a new, unexpired bulletin
 // that the node would accept, and before it queues any. An error of admit refuses the call.
 func WithAdmission(ctx context.Context, admit func() error) context.Context {
 	return context.WithValue(ctx, admissionKey{}, sync.OnceValue(admit))

@@ -77,7 +77,7 @@ func (s *Process) Publish(ctx context.Context, contents []evidence.Content, notA
 		return nil, err
 	}
 	call, calls := &publishCall{contents: contents, deadlines: notAfters, firstIndexes: firstIndexes}, &s.calls
-	ctx, endArrival := s.BeginPublish(ctx)
+	ctx, endArrival := s.BeginPublish(ctx, "")
 	defer endArrival()
 	call.ownedAtArrival = getOwnedAtArrival(ctx)
 	var droppedIDs []string

@@ -141,17 +141,19 @@ func (p *Publisher) admitRequest(
 	if len(request.items) == 0 {
 		return nil
 	}
-	if admit := GetAdmission(ctx); admit != nil { // It can block, so the checks follow it too.
-		if _, err := p.checkAdmission(ctx, request, state, hasEarlierIDs); err != nil {
+	if GetAdmission(ctx) != nil { // It can block, so the checks follow it too. The freeze check can take a poll period, and only follows.
+		if now, err := p.checkAdmission(request, state, hasEarlierIDs, true); err != nil {
 			return err
 		} else if p.IsQueueFull(request.client) {
 			return nodeerror.ErrOverloaded
-		} else if err := admit(); err != nil {
+		} else if err := runAdmission(ctx, request, now.Earliest); err != nil {
 			return err
 		}
 	}
-	now, err := p.checkAdmission(ctx, request, state, hasEarlierIDs)
+	now, err := p.checkAdmission(request, state, hasEarlierIDs, state.HasQuorum && p.config.Member.ConfirmVoteTime(ctx) == nil)
 	if err != nil {
+		return err
+	} else if err := runAdmission(ctx, request, now.Earliest); err != nil { // Earliest can decrease, so that a deadline is open again.
 		return err
 	}
 	p.process.hasAdmittedRequest.Store(true)
@@ -160,9 +162,17 @@ func (p *Publisher) admitRequest(
 	return p.enqueueRequest(request, state.Generation)
 }
 
-// checkAdmission returns the present time, or why the node takes no new bulletin of request.
-func (p *Publisher) checkAdmission(ctx context.Context, request *request, state State, hasEarlierIDs bool) (evidence.Interval, error) {
-	isConfirmed := state.HasQuorum && p.config.Member.ConfirmVoteTime(ctx) == nil
+// runAdmission calls the function of WithAdmission, unless each not_after of request is before accepted. No stamp ends that early.
+func runAdmission(ctx context.Context, request *request, accepted evidence.Time) error {
+	isDeliverable := func(queued item) bool { return request.deadlines.getNotAfter(queued.contentIndex) >= accepted }
+	if admit := GetAdmission(ctx); admit != nil && slices.ContainsFunc(request.items, isDeliverable) {
+		return admit()
+	}
+	return nil
+}
+
+// checkAdmission returns the present time, or why the node takes no new bulletin of request. isConfirmed is the freeze check's result.
+func (p *Publisher) checkAdmission(request *request, state State, hasEarlierIDs, isConfirmed bool) (evidence.Interval, error) {
 	now, hasTime := p.config.Member.GetInterval()
 	switch {
 	case p.config.IsIdle:

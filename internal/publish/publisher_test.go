@@ -118,14 +118,20 @@ func TestStaleRequestStartsAgainUnlessAPartIsSent(t *testing.T) {
 
 func TestDroppedIDsAreBoundedWhileARequestStalls(t *testing.T) {
 	var calls publishCalls
-	ctx, endArrival := calls.beginArrival(t.Context())
+	ctx, endArrival := calls.beginArrival(t.Context(), "")
 	defer endArrival()
+	sameCtx, endSame := calls.beginArrival(t.Context(), "1")
+	defer endSame()
+	otherCtx, endOther := calls.beginArrival(t.Context(), "1-")
+	defer endOther()
 	for index := range 3 * maxDroppedIDCount {
 		if calls.hasCall(strconv.Itoa(index), true) || len(calls.droppedBefore) > maxDroppedIDCount {
 			t.Fatalf("%d ids are kept after %d, expected at most %d", len(calls.droppedBefore), index, maxDroppedIDCount)
 		}
 	}
 	requireError(t, calls.admitCall(ctx, &publishCall{firstIndexes: map[string]int{"0": 0}}), nodeerror.ErrReportedDropped)
+	requireError(t, calls.admitCall(sameCtx, &publishCall{firstIndexes: map[string]int{"10": 0}}), nodeerror.ErrReportedDropped)
+	requireError(t, calls.admitCall(otherCtx, &publishCall{firstIndexes: map[string]int{"1-halt": 0}}), nil)
 }
 
 func TestPartlyDeliveredRequestIsWithdrawnWithUnknownOutcome(t *testing.T) {
