@@ -21,6 +21,23 @@ So a fix is possible, and the prototype was not kept:
 
 That takes a new protocol, a new record and a new version of `/v1/evidence/links`. Copies of the trailing payloads beside each file were the other option. They need no protocol, but help only an archive that a running node has revisited.
 
+## Attempt: a file keeps the payloads of its trailing links
+
+This needs no protocol and no format: the ranges of an archive file may include its trailing batches. A prototype of 15 lines let the trace and the import read such links, and ran the marked test.
+
+| The files | Result |
+| --- | --- |
+| As the releases write them | Sequence 20 is declared lost, as before. |
+| With ranges up to the next certificate | The group recovers, and serves sequence 20. |
+
+It was not kept:
+
+- It is one more copy of the lost links, and proves nothing once every copy is lost. So it helps neither a file of an earlier release nor the case below.
+- New files already end between runs, except in the rare cases above. One of those is a run of over 7 MiB, whose rest each of its files would repeat.
+- Consecutive files would have some records twice.
+
+Without the lost link's payload, the kept ones need a supply of links without payloads, which is the staged change of the first attempt.
+
 ## The same loss without an archive
 
 A check of [F413](bug-F413-repairable-run-is-declared-lost.md) once lost two ranges of 14 bulletins. One flipped bit in the last link of a run, in both backups, gives that pattern: runs of 2 and 11 bulletins were lost whole.

@@ -33,3 +33,5 @@ No message of X reaches P or Q, and S tells both runs alike. So P and Q have the
 A closing without a head only defers the choice until X returns, and `restore_without` states that it will not. Without the setting, the group waits for X and keeps the bulletin.
 
 Only the interval is in doubt, since honest members echo one batch for a sequence. Each voter writes the content of its branch to `unretained/`, which the marked test now checks too.
+
+A later review found no third answer. A record with the hull of both intervals would be true in both runs, but no quorum has certified it, so no proof of it verifies, and it differs from what X has served.

@@ -100,6 +100,9 @@ func (d *adopter) checkUpperFiles(linkCount uint64) error {
 	if err != nil {
 		return err
 	}
+	if parent := d.store.parent; parent != nil && parent.store.retention.hasSkippedLinks.Load() {
+		inventory.OmitSkippedLinks(d.files, parent.base.linkCount)
+	}
 	self := d.store.self
 	if err := inventory.CheckContinuity(periodfile.Span{First: linkCount, End: d.computeEndOrdinal()}); err != nil || self == NoMember {
 		return err

@@ -136,6 +136,7 @@ func (s *Store) startStore(skipped, anchors []evidence.Delivery, latest evidence
 			lengths[record.sender] = evidence.ChainLength{Height: record.height - 1, LastSequence: record.firstSequence - 1}
 		}
 		a.progress.base = newBase(lengths, latest)
+		s.retention.hasSkippedLinks.Store(true)
 		a.progress.linkCount, a.progress.history = a.progress.base.linkCount, a.getBaseHistory()
 		if a.appendDeliveries(anchors); len(anchors) > 0 {
 			a.progress.unsortedEnd = a.progress.linkCount

@@ -63,6 +63,17 @@ func TestDamagedLocalLinksAreRepairedFromTheirPeriodFiles(t *testing.T) {
 	}
 }
 
+// requireSearchWait requires that a search waits for path, which is at /moved, and repairs all links after its return.
+func requireSearchWait(t *testing.T, load *workload, fs vfs.FS, retention Retention, path string) {
+	t.Helper()
+	store := openRetainingStore(t, fs, retention)
+	listAllDamage(t, store, load.model.deliveries)
+	_, err := store.RepairFromFiles(t.Context())
+	requireMissingFile(t, err, path)
+	requireNoError(t, fs.Rename("/moved", path))
+	requireRepairFromFiles(t, store, load)
+}
+
 func TestSearchWaitsForAMissingFile(t *testing.T) {
 	t.Parallel()
 	for name, prefixes := range damagedPrefixes {
@@ -76,12 +87,7 @@ func TestSearchWaitsForAMissingFile(t *testing.T) {
 					path = paths[len(paths)-1]
 				}
 				requireNoError(t, fs.Rename(path, "/moved"))
-				store := openRetainingStore(t, fs, retention)
-				listAllDamage(t, store, load.model.deliveries)
-				_, err := store.RepairFromFiles(t.Context())
-				requireMissingFile(t, err, path)
-				requireNoError(t, fs.Rename("/moved", path))
-				requireRepairFromFiles(t, store, load)
+				requireSearchWait(t, load, fs, retention, path)
 			})
 		}
 	}

@@ -110,12 +110,7 @@ func TestSearchWaitsForAMissingNewestFileWithoutAnIndex(t *testing.T) {
 	paths := listPeriodFiles(fs)
 	path := paths[len(paths)-1]
 	removeFileAndIndex(t, fs, path)
-	store := openRetainingStore(t, fs, retention)
-	listAllDamage(t, store, load.model.deliveries)
-	_, err := store.RepairFromFiles(t.Context())
-	requireMissingFile(t, err, path)
-	requireNoError(t, fs.Rename("/moved", path))
-	requireRepairFromFiles(t, store, load)
+	requireSearchWait(t, load, fs, retention, path)
 }
 
 // The data directory precedes the file, so all that remains equals the state before the store wrote the file.

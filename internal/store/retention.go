@@ -71,6 +71,8 @@ type retentionState struct {
 	isListed atomic.Bool
 	// discardedDigests is the set of the ready digests of archived links that a rebuild has found to be of another branch.
 	discardedDigests sync.Map
+	// hasSkippedLinks is true if this process has set the base, so no file of a skipped link can have been lost with a backup.
+	hasSkippedLinks atomic.Bool
 	// hasKeptFile is true from when mustKeepFile has kept a file until recheckKeptFiles.
 	hasKeptFile atomic.Bool
 	// isCutRequested is true if an import has stored links that are old enough for their removal. fileMutex guards it.

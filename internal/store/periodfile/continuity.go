@@ -110,6 +110,15 @@ func (i *Inventory) AddWrittenSpan(directory *Directory, span Span) {
 	i.extents = append(i.extents, locatedSpan{File{Span: span}, directory})
 }
 
+// OmitSkippedLinks expects no ordinal below skippedCount from the store whose skipped links older is for.
+func (i *Inventory) OmitSkippedLinks(older *Directory, skippedCount uint64) {
+	for index, extent := range i.extents {
+		if extent.directory.path+OlderSuffix == strings.TrimSuffix(older.path, OwnSuffix) {
+			i.extents[index].First = max(extent.First, skippedCount)
+		}
+	}
+}
+
 // CheckContinuity returns an ErrMissing that names a gap in span for which a store has written a file,
 // and which no directory fills with a file or an empty replacement.
 func (i *Inventory) CheckContinuity(span Span) error {
