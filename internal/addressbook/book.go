@@ -46,7 +46,7 @@ type Book struct {
 	state storedState
 	// revision counts the changes of state.
 	revision uint64
-	// hasOwnScope is true for the scopes of the addresses in this node's rosters and settings.
+	// hasOwnScope is true for the scope of each IP address in this node's rosters and settings, or at which a member has answered.
 	hasOwnScope [scopeCount]bool
 }
 

@@ -3,6 +3,7 @@ package addressbook
 import (
 	"context"
 	"fmt"
+	"net/netip"
 	"os"
 	"path/filepath"
 	"slices"
@@ -100,7 +101,7 @@ func TestOverrideIsTheOnlyCandidateAndIsNotStored(t *testing.T) {
 	group, directory := testroster.NewGroup(4), t.TempDir()
 	view := openView(group, directory, map[string]string{"node-1": formatAddress(30)})
 	view.HandleRecord(1, encodeRecord(group, 1, 10))
-	view.ConfirmAddress(1, formatAddress(30))
+	view.ConfirmAddress(1, formatAddress(30), netip.IPv6Loopback())
 	expectPorts(t, view, 30)
 	requireNoError(t, view.book.SyncFiles())
 	expectPorts(t, openView(group, directory, nil), 10, 1)
@@ -155,7 +156,7 @@ func TestReleasedFilesOpen(t *testing.T) {
 func TestChangesOfTheRosterFileAddCandidates(t *testing.T) {
 	group := testroster.NewGroup(4)
 	view, file := openView(group, t.TempDir(), nil), group.NewRosterFile()
-	view.ConfirmAddress(1, formatAddress(10))
+	view.ConfirmAddress(1, formatAddress(10), netip.IPv6Loopback())
 	for _, port := range []int{2, 20, 200, 2000} {
 		file.Addresses[1] = formatAddress(port)
 		text, err := file.Encode()

@@ -33,7 +33,12 @@ func TestAnnouncedAddressNeedsAScopeThatTheRosterUses(t *testing.T) {
 		checkAllowed(announced, ip, false)
 	}
 	checkAllowed(announced, "192.0.2.1", true)
+	// A faulty member can point its own name anywhere, and can replace an announcement during its dial.
+	checkAllowed(own, "127.0.0.1", true)
 	checkAllowed(own, "10.0.0.2", true)
+	checkAllowed(announced, "10.0.0.1", false)
+	checkAllowed("replaced.example:7000", "127.0.0.1", false)
+	view.ConfirmAddress(2, own, netip.MustParseAddr("10.0.0.2"))
 	checkAllowed(announced, "10.0.0.1", true)
 	checkAllowed(announced, "127.0.0.1", false)
 }

@@ -31,32 +31,21 @@ func getScope(ip netip.Addr) scope {
 	return scopePublic
 }
 
-// CheckDestination precedes a connection to ip, which address has resolved to. It refuses an address that only peers have supplied,
-// unless it is public, or this node's own rosters and settings have an address of that scope too.
+// CheckDestination precedes a connection to ip, which address has resolved to. It refuses an address that is in none of
+// this node's own rosters and settings, unless it is public, or those have an address of that scope too.
 func (v *View) CheckDestination(address string, ip netip.Addr) error {
 	v.book.mutex.Lock()
 	defer v.book.mutex.Unlock()
-	destination := getScope(ip)
-	if destination == scopePublic || v.book.hasOwnScope[destination] {
+	isOwn := func(known viewMember) bool {
+		return slices.Contains(known.ownAddresses, address) || slices.Contains(v.book.state.Members[known.name].Installed, address)
+	}
+	if destination := getScope(ip); destination == scopePublic || v.book.hasOwnScope[destination] || slices.ContainsFunc(v.members, isOwn) {
 		return nil
 	}
-	isFromPeers := false
-	for member := range v.members {
-		known := &v.members[member]
-		stored := v.book.state.Members[known.name]
-		if slices.Contains(known.ownAddresses, address) || slices.Contains(stored.Installed, address) {
-			v.book.hasOwnScope[destination] = true
-			return nil
-		}
-		isFromPeers = isFromPeers || slices.Contains(v.listKnownAddresses(known), address)
-	}
-	if isFromPeers {
-		return fmt.Errorf("%s is not public, and only a peer has supplied it: run `quorate roster set-address` if it is right", ip)
-	}
-	return nil
+	return fmt.Errorf("%s is not public, and only a peer has supplied it: run `quorate roster set-address` if it is right", ip)
 }
 
-// addOwnScopes requires the mutex. CheckDestination adds the scope of a host name.
+// addOwnScopes requires the mutex. Its owner can point a host name anywhere, so only ConfirmAddress adds the scope of one.
 func (b *Book) addOwnScopes(addresses ...string) {
 	for _, address := range addresses {
 		if literal, err := netip.ParseAddrPort(address); err == nil {

@@ -1,6 +1,8 @@
 package addressbook
 
 import (
+	"net/netip"
+
 	"github.com/hillcrest-clearing/quorate/evidence"
 	"github.com/hillcrest-clearing/quorate/internal/codec"
 )
@@ -31,20 +33,16 @@ func (v *View) ListCandidates(member int) []string {
 	if known.override != "" {
 		return []string{known.override}
 	}
-	return v.listKnownAddresses(known)
-}
-
-// listKnownAddresses requires the book's mutex.
-func (v *View) listKnownAddresses(known *viewMember) []string {
 	stored := v.book.state.Members[known.name]
 	announced, relayed := []string{stored.Announced}, []string{known.relayed.address}
 	return listDistinct(stored.Confirmed, announced, known.rosterAddresses, stored.Installed, relayed)
 }
 
-// ConfirmAddress records that the key of member has answered at address.
-func (v *View) ConfirmAddress(member int, address string) {
+// ConfirmAddress records that the key of member has answered at address, which has resolved to ip.
+func (v *View) ConfirmAddress(member int, address string, ip netip.Addr) {
 	v.book.mutex.Lock()
 	defer v.book.mutex.Unlock()
+	v.book.hasOwnScope[getScope(ip)] = true
 	if known := &v.members[member]; known.override == "" {
 		v.book.updateEntry(known.name, func(e *entry) { e.Confirmed = prependAddress(e.Confirmed, address, maxConfirmedCount) })
 	}

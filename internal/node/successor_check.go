@@ -211,6 +211,7 @@ func (s *successorSurvey) reassessStayingMembers(members []successorMember) []su
 // assessMember requires a member that the successor adds or moves to answer at its new address, which it will announce as its own.
 func (s *successorSurvey) assessMember(ctx context.Context, index int) successorMember {
 	n, member, address := s.node, s.successor.Roster.Members[index], s.successor.Addresses[index]
+	ctx = transport.WithTrustedAddresses(ctx, n.settings.GetPeerAddress(s.successor, index), address)
 	current, isCurrent := n.roster.FindMember(member.Name)
 	if isCurrent && n.roster.Members[current].NodeKey == member.NodeKey {
 		return s.assessMemberWithSameKey(ctx, index, current)

@@ -13,8 +13,8 @@ type AddressBook interface {
 	ListCandidates(member int) []string
 	// CheckDestination returns an error to prevent a connection to ip, which address has resolved to.
 	CheckDestination(address string, ip netip.Addr) error
-	// ConfirmAddress is called when member has proved its key at address.
-	ConfirmAddress(member int, address string)
+	// ConfirmAddress is called when member has proved its key at address, which has resolved to ip.
+	ConfirmAddress(member int, address string, ip netip.Addr)
 	// GetOwnRecord returns what each handshake passes to HandleRecord at the peer, even if that peer then refuses the connection.
 	GetOwnRecord() []byte
 	HandleRecord(member int, record []byte)
@@ -35,7 +35,7 @@ func (a FixedAddresses) ListCandidates(member int) []string {
 func (FixedAddresses) CheckDestination(string, netip.Addr) error { return nil }
 
 // ConfirmAddress implements AddressBook.
-func (FixedAddresses) ConfirmAddress(int, string) {}
+func (FixedAddresses) ConfirmAddress(int, string, netip.Addr) {}
 
 // GetOwnRecord implements AddressBook.
 func (FixedAddresses) GetOwnRecord() []byte { return nil }

@@ -1,7 +1,9 @@
 package transport
 
 import (
+	"errors"
 	"net"
+	"net/netip"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -66,5 +68,27 @@ func TestChangingCandidatesCauseABoundedNumberOfDials(t *testing.T) {
 	defer peer.mutex.Unlock()
 	if peer.dialCount > maxDialCount || len(peer.candidates) > maxDialCount+1 {
 		t.Errorf("%d of %d candidates are being dialed, expected at most %d", peer.dialCount, len(peer.candidates), maxDialCount)
+	}
+}
+
+var errRefusedDestination = errors.New("the address book refuses the destination")
+
+type refusingBook struct{ FixedAddresses }
+
+func (refusingBook) CheckDestination(string, netip.Addr) error { return errRefusedDestination }
+
+func TestRefusedDestinationIsDialedOnlyIfTheOperatorHasSuppliedIt(t *testing.T) {
+	t.Parallel()
+	group := testroster.NewGroup(4)
+	address := startNode(t, group, 1).GetListenAddress()
+	dialer := startNode(t, group, 0, func(config *Config, _ *limits) {
+		config.Addresses = refusingBook{FixedAddresses{"", address, "", ""}}
+	})
+	dialer.waitForError(t, 1, errRefusedDestination.Error())
+	if _, err := dialer.ProbeEpoch(WithTrustedAddresses(t.Context(), "other:1"), address); !errors.Is(err, errRefusedDestination) {
+		t.Errorf("error is %v, expected %v", err, errRefusedDestination)
+	}
+	if _, err := dialer.ProbeEpoch(WithTrustedAddresses(t.Context(), address), address); errors.Is(err, errRefusedDestination) {
+		t.Errorf("error is %v for a trusted address, expected no refusal", err)
 	}
 }

@@ -75,10 +75,17 @@ func (p *peer) dialCandidate(ctx context.Context, target *candidate) {
 	network.establishConnection(ctx, tcpConnection, p.index, target)
 }
 
+type trustedAddressesKey struct{}
+
+// WithTrustedAddresses returns a context whose dials of addresses, which the operator has supplied, omit AddressBook.CheckDestination.
+func WithTrustedAddresses(ctx context.Context, addresses ...string) context.Context {
+	return context.WithValue(ctx, trustedAddressesKey{}, addresses)
+}
+
 func (n *Network) dialAddress(ctx context.Context, address string) (net.Conn, error) {
 	checkDestination := func(_, resolved string, _ syscall.RawConn) error {
 		destination, err := netip.ParseAddrPort(resolved)
-		if err != nil {
+		if trusted, _ := ctx.Value(trustedAddressesKey{}).([]string); err != nil || slices.Contains(trusted, address) {
 			return err
 		}
 		return n.config.Addresses.CheckDestination(address, destination.Addr())

@@ -36,7 +36,7 @@ func (n *Network) establishConnection(ctx context.Context, tcpConnection net.Con
 		n.config.Addresses.HandleRecord(session.member, session.addressRecord)
 		if target != nil {
 			source = dialedHost
-			n.config.Addresses.ConfirmAddress(session.member, target.address)
+			n.config.Addresses.ConfirmAddress(session.member, target.address, tcpConnection.RemoteAddr().(*net.TCPAddr).AddrPort().Addr())
 		}
 		n.config.MemberHosts.recordHost(n.config.Roster.Members[session.member].Name, source, tcpConnection.RemoteAddr())
 	}
