@@ -20,3 +20,6 @@ This is [K10](bug-K10-release-before-a-stall.md), with slow messages in place of
 | Ask all peers sooner in a large group | It shortens one cause of the hold, and brings back the `n²` requests that prolong a stall. |
 
 The rule of the harness is unchanged. Where it fails without a declared outage, the group was too slow.
+
+**A model-run review** compared this with the docs of 97a26c95, by reading, and found no weaker promise. They bound only the sender's choice by the release time, and already exempt a stall after the last signature.
+A held link is a lock on disk, so a restart or a closing during the hold does not return that choice.
