@@ -85,6 +85,10 @@ In the simulator, senders with full windows and bodies of 16 to 256 KiB deliver 
 
 The simulator does not price the copies. Two in seven of its schedules now run with a limit of 1 byte or 4 KiB. The tests of `node` passed once with every lock, answer and replayed object offloaded.
 
+Real nodes ran `byzantine-abandon-locks.toml` at 300 bulletins/s, on 32 cores with a load average of 80 to 360. No node exceeded 181 MiB, before or after. At 25 members both builds passed.
+At 61 the earlier build passed one run of three, with 7.3 cores, and this one none of five, with 2.9 to 5.9 cores: they refused publishes. Run side by side, both failed alike, except that only this build
+had not recovered a minute after the load, on 1.4 cores. A comparison on an idle machine is missing.
+
 **Tests.** `TestLocksFitOneMemoryLimitUntilTheirDelivery`, `TestUnconfirmedLinksOfALargeGroupFitTheMemoryLimit` and `TestMemoryLimitLowersNoHonestThroughput` in `sim`,
 `TestClosingOfFullWindowsTakesLittleMemory` in `history`, and those of `offload`.
 
