@@ -48,13 +48,26 @@ func (f *RosterFile) IsForgeable(epoch uint64) bool {
 	if f.FindClosing(epoch) == nil {
 		return false
 	}
-	roster, current, retiredCount := f.FindEpoch(epoch).Roster, f.GetAdopted().Roster, 0
+	roster, current := f.FindEpoch(epoch).Roster, f.GetAdopted().Roster
+	return countRetiredKeys(roster, current)+current.GetFaultBound() >= roster.GetQuorumSize()
+}
+
+// HasUniqueEchoes reports whether any two quorums of epoch, which f has, share an honest member whose key is not retired.
+// Otherwise two conflicting links can have echo certificates of one round, and one more honest member can confirm either.
+func (f *RosterFile) HasUniqueEchoes(epoch uint64) bool {
+	roster, current := f.FindEpoch(epoch).Roster, f.GetAdopted().Roster
+	faultBound := max(roster.GetFaultBound(), current.GetFaultBound())
+	return countRetiredKeys(roster, current)+faultBound < 2*roster.GetQuorumSize()-roster.GetMemberCount()
+}
+
+// countRetiredKeys returns the number of node keys of roster that the same member of current does not have.
+func countRetiredKeys(roster, current *Roster) (retiredCount int) {
 	for _, member := range roster.Members {
 		if index, isMember := current.FindMember(member.Name); !isMember || current.Members[index].NodeKey != member.NodeKey {
 			retiredCount++
 		}
 	}
-	return retiredCount+current.GetFaultBound() >= roster.GetQuorumSize()
+	return retiredCount
 }
 
 // HasLostHead reports whether f declares a head of checkpoint, which is of roster's epoch, lost. No export can reach its digest.

@@ -33,8 +33,8 @@ The trace still runs beside the request, and the first proof counts. So a group 
 
 **Cost.** Two peer messages and `/v1/evidence/endorsement`. Each frame of a catch-up can cost every member one signature, at most once in `n` milliseconds for each collector.
 
-**Open: F690.** In an epoch whose retired keys can make a quorum, a forged link can have any stamp. There, and in a three-phase epoch, the first record still waits for the trace.
+**Open: F690.** In an epoch whose retired keys and faulty members can be the intersection of two quorums, [a rival link can have the same stamp](bug-F720-endorsed-rival-link.md). There, and in a three-phase epoch, the first record still waits for the trace.
 `TestFirstLinksOfAForgeableEpochNeedNoReadOfAllOfIt` is the former test of F599 for such an epoch, and is expected to fail. The direction is to endorse digests there.
 
-**Tests.** `TestReadersCatchUpByEndorsementsWithoutATrace`, `TestEndorsementOfAnotherLinkProvesNoDiscardedBranch`, `TestOnlyConfirmedLinksOfAnUnforgeableEpochAreListedForAnEndorsement`.
+**Tests.** `TestReadersCatchUpByEndorsementsWithoutATrace`, `TestEndorsementOfAnotherLinkProvesNoDiscardedBranch`, `TestOnlyConfirmedLinksAreListedForAnEndorsement`.
 The tests of F597 and F600 hide the endpoint, so that they still reach the trace.

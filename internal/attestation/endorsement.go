@@ -12,7 +12,7 @@ import (
 // the nonce. So they are of no discarded branch, and the reader need not trace them to the heads.
 //
 // A list names a link by its height and stamp, which a member has in its index, so no signer reads archive_dir. That identifies it
-// if an honest member has confirmed it in a two-phase epoch: the stamp starts at the round of the link's first echo certificate,
+// if it is confirmed in a two-phase epoch that HasUniqueEchoes: the stamp starts at the round of the link's first echo certificate,
 // no two conflicting links have one of the same round, and the rounds after a rollback are later.
 
 // endorsementTag appears in no stored evidence.

@@ -71,7 +71,7 @@ func (c *Connection) delayTrace(ctx context.Context, finished <-chan struct{}) {
 func listLastLinks(
 	file *evidence.RosterFile, roster *evidence.Roster, links []evidence.Delivery, firstHeights []uint64,
 ) *attestation.LinkList {
-	if !roster.IsTwoPhase() || file.IsForgeable(roster.Epoch) {
+	if !roster.IsTwoPhase() || !file.HasUniqueEchoes(roster.Epoch) {
 		return nil
 	}
 	list, isListed := &attestation.LinkList{Epoch: roster.Epoch}, make([]bool, len(firstHeights))
