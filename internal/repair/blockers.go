@@ -7,8 +7,9 @@ import (
 	"time"
 )
 
-// A peer is a blocker if the surveys for one link have failed for minBlockingTime, and it has not denied that link in one of them.
-// Faulty peers could take turns, so the peers accumulate. They expire after maxSurveyInterval without such a survey.
+// A peer is a blocker if the surveys for one link have failed for minBlockingTime, and it has not denied that link in one of those of
+// the last minBlockingTime. That covers faulty peers that take turns, and omits an honest one that has started late or restarted.
+// All expire after maxSurveyInterval without such a survey.
 const minBlockingTime, maxSurveyInterval = 10 * time.Second, 30 * time.Second
 
 // blockerLog has the links for which the node waits. The zero value is empty, and safe for concurrent use.
@@ -25,7 +26,8 @@ type awaitedLink struct {
 
 type linkWait struct {
 	firstSurveyAt, lastSurveyAt time.Time
-	possibleHolders             map[int]bool
+	// possibleHolders has, by peer, the time of the last survey in which it has not denied the link.
+	possibleHolders map[int]time.Time
 }
 
 func (b *blockerLog) addHolders(now time.Time, link awaitedLink, peers []int) {
@@ -35,19 +37,20 @@ func (b *blockerLog) addHolders(now time.Time, link awaitedLink, peers []int) {
 		b.waits = map[awaitedLink]*linkWait{}
 	}
 	if b.waits[link] == nil {
-		b.waits[link] = &linkWait{firstSurveyAt: now, possibleHolders: map[int]bool{}}
+		b.waits[link] = &linkWait{firstSurveyAt: now, possibleHolders: map[int]time.Time{}}
 	}
 	b.waits[link].lastSurveyAt = now
 	for _, peer := range peers {
-		b.waits[link].possibleHolders[peer] = true
+		b.waits[link].possibleHolders[peer] = now
 	}
+	maps.DeleteFunc(b.waits[link].possibleHolders, func(_ int, surveyAt time.Time) bool { return now.Sub(surveyAt) > minBlockingTime })
 }
 
 // listPeers returns the blockers in ascending order, and removes the waits that have expired.
 func (b *blockerLog) listPeers(now time.Time) []int {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	peers := map[int]bool{}
+	peers := map[int]time.Time{}
 	for link, each := range b.waits {
 		if now.Sub(each.lastSurveyAt) > maxSurveyInterval {
 			delete(b.waits, link)

@@ -64,3 +64,18 @@ func TestPeerThatDoesNotDenyTheNextLinkIsABlocker(t *testing.T) {
 		})
 	}
 }
+
+// The status advises restore_without for each blocker, which gives up the links that only that member has.
+func TestPeerThatHasDeniedTheLinkForMinBlockingTimeIsNoBlocker(t *testing.T) {
+	t.Parallel()
+	const restarted, silent = 1, 2
+	var blockers blockerLog
+	now := time.Now()
+	blockers.addHolders(now, awaitedLink{}, []int{restarted, silent})
+	for _, expected := range [][]int{{restarted, silent}, {silent}} {
+		now = now.Add(minBlockingTime)
+		if blockers.addHolders(now, awaitedLink{}, []int{silent}); !slices.Equal(blockers.listPeers(now), expected) {
+			t.Errorf("the blockers are %v, expected %v", blockers.listPeers(now), expected)
+		}
+	}
+}
