@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strings"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
@@ -16,7 +17,6 @@ import (
 
 	"github.com/hillcrest-clearing/quorate/evidence"
 	"github.com/hillcrest-clearing/quorate/internal/checkpoint"
-	"github.com/hillcrest-clearing/quorate/internal/disk"
 	"github.com/hillcrest-clearing/quorate/internal/store"
 	"github.com/hillcrest-clearing/quorate/internal/testkit/knownbug"
 	"github.com/hillcrest-clearing/quorate/internal/wait"
@@ -157,7 +157,7 @@ func TestMissedEpochKeepsNoPreallocatedLog(t *testing.T) {
 		for _, name := range names {
 			info, err := late.disk.Stat(filepath.Join(late.settings.DataDirectory, name))
 			if err == nil && strings.HasPrefix(name, "log-") {
-				size += disk.GetAllocatedSize(info)
+				size += 512 * info.Sys().(*syscall.Stat_t).Blocks
 			}
 		}
 		return size <= maxLogBytes

@@ -137,8 +137,11 @@ type series struct {
 type seriesScan struct {
 	linkScan
 	table *keyTable
-	// recent has the entries of both kinds of series that were in memtables at the start.
-	recent index.Entries
+	// recent has the entries of both kinds of series that were in the memtables of prepared at the scan's first step in it.
+	recent   index.Entries
+	prepared *archive
+	// outdated has the links that the index lacked at one of those steps.
+	outdated periodfile.Span
 	// listing fills topics. It is nil if the filter selects all topics. Until it is complete, the scan reads the series of all.
 	listing *topicListing
 	topics  topicSet
@@ -156,12 +159,7 @@ func (s *seriesScan) addMatches(ctx context.Context) error {
 	if s.Filter.ID != "" || s.Filter.Ref.Sender != "" { // Those select few links.
 		return s.readSpan(ctx, s.first, s.end.linkCount)
 	}
-	var outdated periodfile.Span
-	err := s.runStep(ctx, func(a *archive) error {
-		outdated = a.getOutdated() // The index has the other links from now on.
-		s.prepareScan(a)
-		return nil
-	})
+	var err error
 	// The steps alternate, so a prefix of millions of topics costs at most as much as reading the series of all topics.
 	for s.next.Term = index.KindSeries | s.table.first; err == nil && s.next.Precedes(s.getEnd()); {
 		if err = s.runStep(ctx, s.listNextTopics); err == nil {
@@ -169,7 +167,7 @@ func (s *seriesScan) addMatches(ctx context.Context) error {
 		}
 	}
 	if err == nil {
-		err = s.readSpan(ctx, max(s.first, outdated.First), min(s.end.linkCount, outdated.End))
+		err = s.readSpan(ctx, max(s.first, s.outdated.First), min(s.end.linkCount, s.outdated.End))
 	}
 	for ordinal := s.first; err == nil && ordinal < s.end.linkCount; ordinal++ {
 		err = s.runStep(ctx, func(a *archive) (err error) {
@@ -199,7 +197,17 @@ func (s *seriesScan) readSpan(ctx context.Context, first, end uint64) (err error
 	return err
 }
 
+// prepareScan starts each step. Entries move only from the memtables of one archive to its runs,
+// but a recovery or a replay has those of a failed checkpoint in a memtable again. The series before next stay complete.
 func (s *seriesScan) prepareScan(a *archive) {
+	if s.prepared == a {
+		return
+	}
+	if s.prepared = a; s.outdated.First == s.outdated.End {
+		s.outdated = a.getOutdated()
+	} else {
+		s.outdated.First = min(s.outdated.First, a.getOutdated().First)
+	}
 	runs, memtables := a.acquireRuns(math.MaxUint64)
 	releaseRuns(runs)
 	s.recent = slices.Concat(
@@ -220,6 +228,7 @@ func (s *seriesScan) getEnd() index.Position {
 
 // listNextTopics is one step.
 func (s *seriesScan) listNextTopics(a *archive) (err error) {
+	s.prepareScan(a)
 	for deadline := newStepDeadline(); s.listing != nil && !s.listing.isComplete() && err == nil; {
 		if err = s.listing.visitNextTopics(a, topicEntryFactor*a.tuning.roundLinkCount); deadline.hasPassed() {
 			break
@@ -230,6 +239,7 @@ func (s *seriesScan) listNextTopics(a *archive) (err error) {
 
 // readNextKeys is one step. It reads each key's series from the one that ends last, so it skips most of them.
 func (s *seriesScan) readNextKeys(a *archive) error {
+	s.prepareScan(a)
 	runs, _ := a.acquireRuns(0)
 	defer releaseRuns(runs)
 	listed, next, err := s.listSeries(append(index.ListScanners(runs), &s.recent), a.tuning.roundLinkCount)

@@ -4,11 +4,13 @@ import (
 	"fmt"
 	"math"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/hillcrest-clearing/quorate/evidence"
 	"github.com/hillcrest-clearing/quorate/internal/store/index"
+	"github.com/hillcrest-clearing/quorate/internal/timeslice"
 )
 
 const manyTopicCount = 10_000
@@ -35,16 +37,23 @@ func newManyTopicSearch(t *testing.T, topicPrefix string) *Search {
 // A step of FindLatestPerKey holds the only time slice and the archive's lock, so it must not grow with the history.
 func TestLatestPerKeyWithAPrefixLoadsABoundedNumberOfTopics(t *testing.T) {
 	t.Parallel()
-	source := newManyTopicSearch(t, "order.").Sources[0]
-	a, visitCount, hashes := source.Store.archive, 0, map[index.Term]bool{}
-	listing := source.Filter.startTopicListing(a, 0, func(hash index.Term) bool {
-		visitCount, hashes[hash] = visitCount+1, true
+	ranges, err := newManyTopicSearch(t, "order.").listRanges()
+	requireNoError(t, err)
+	scan, a := seriesScan{linkScan: linkScan{linkRange: ranges[0], maxLatest: math.MaxInt64}}, ranges[0].store.archive
+	if scan.prepareScan(a); scan.topics != (topicSet{}) {
+		t.Fatal("the preparation loads topics of a run, expected none")
+	}
+	visitCount, maxCount, hashes := 0, topicEntryFactor*a.tuning.roundLinkCount, map[index.Term]bool{}
+	scan.listing.visit = func(hash index.Term) bool {
+		if visitCount, hashes[hash] = visitCount+1, true; visitCount == 1 {
+			time.Sleep(timeslice.Duration) // The step's deadline passes.
+		}
 		return true
-	})
-	for ; !listing.isComplete(); visitCount = 0 {
-		requireNoError(t, listing.visitNextTopics(a, a.tuning.roundLinkCount))
-		if visitCount > a.tuning.roundLinkCount {
-			t.Fatalf("one step loads %d of %d topics, expected at most %d", visitCount, manyTopicCount, a.tuning.roundLinkCount)
+	}
+	for ; !scan.listing.isComplete(); visitCount = 0 {
+		requireNoError(t, scan.runStep(t.Context(), scan.listNextTopics))
+		if visitCount > min(maxCount, manyTopicCount/2) {
+			t.Fatalf("one step loads %d of %d topics, expected at most %d and at most half", visitCount, manyTopicCount, maxCount)
 		}
 	}
 	if len(hashes) != manyTopicCount {
