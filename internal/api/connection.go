@@ -68,9 +68,8 @@ func (s *Server) recordConnectionState(accepted net.Conn, state http.ConnState) 
 		c.endWait()
 		c.header, c.hasReadBody = headerLimiter{}, false
 	case http.StateNew, http.StateIdle:
-		if c.beginWait(); !c.coverTLSBuffer() && !c.hasReadBody { // readBody has decided for the others, and told the client.
-			accepted.Close()
-		}
+		c.beginWait()
+		c.coverTLSBuffer(0) // It ends a reservation. After a failure the next response announces the end of the connection.
 		c.releaseHeader()
 		c.header = headerLimiter{stream: accepted, computeLimit: s.computeHeaderLimit, limit: baseHeaderSize}
 	default:
@@ -109,10 +108,26 @@ func (c *connection) findSilenceStart(now time.Duration) time.Duration {
 	return 0
 }
 
-// coverTLSBuffer reports whether c may stay open after its request.
-func (c *connection) coverTLSBuffer() bool {
-	size := c.maxReadSize.Load()
-	return c.tlsBufferBytes == nil || size <= smallTLSBufferSize || c.tlsBufferBytes.tryToCover(size)
+// coverTLSBuffer sets the lease to the size of the buffer, or to minSize if that is larger. It reports whether there is capacity.
+func (c *connection) coverTLSBuffer(minSize int64) bool {
+	size := max(c.maxReadSize.Load(), minSize)
+	if size <= smallTLSBufferSize {
+		size = 0
+	}
+	return c.tlsBufferBytes == nil || c.tlsBufferBytes.tryToResize(size)
+}
+
+// decideKeepAlive announces the end of c in response unless coverTLSBuffer succeeds. A later call replaces the decision.
+// A client that is not told would send its next publish, and could not know the outcome.
+func (c *connection) decideKeepAlive(response http.ResponseWriter, minSize int64) {
+	if c.tlsBufferBytes == nil {
+		return
+	}
+	if c.coverTLSBuffer(minSize) {
+		delete(response.Header(), "Connection")
+	} else {
+		response.Header().Set("Connection", "close")
+	}
 }
 
 func (c *connection) Read(buffer []byte) (int, error) {

@@ -63,7 +63,7 @@ func (l *resumeListener) Close() error {
 func (l *resumeListener) detachConnection(response http.ResponseWriter, request *http.Request) {
 	holder, header := getConnection(request), response.Header()
 	isReusable := request.ProtoAtLeast(1, 1) && !request.Close && header["Connection"] == nil
-	isComplete := holder.hasReadBody || request.ContentLength == 0 && holder.coverTLSBuffer()
+	isComplete := holder.hasReadBody || request.ContentLength == 0
 	if !isComplete || header["Content-Length"] == nil || !isReusable || holder.slot.pool.countLeases() <= maxAttachedCount {
 		return
 	}

@@ -70,10 +70,16 @@ func (s *Server) refuseLargeHeaders(next http.Handler) http.HandlerFunc {
 			response.WriteHeader(http.StatusRequestHeaderFieldsTooLarge)
 			return
 		}
-		if holder := getConnection(request); size <= smallHeaderSize { // The last read may have counted a part of the body.
+		holder := getConnection(request)
+		if size <= smallHeaderSize { // The last read may have counted a part of the body.
 			holder.releaseHeader()
+		} else if holder.headerSize = size; holder.isAuthenticated {
+			holder.headerBytes.tryToResize(int64(size)) // The copies of the read are garbage. coverHeader repeats a failed increase.
+		}
+		if request.ContentLength == 0 {
+			holder.decideKeepAlive(response, 0)
 		} else {
-			holder.headerSize = size
+			holder.decideKeepAlive(response, maxTLSBufferSize)
 		}
 		next.ServeHTTP(response, request)
 	}

@@ -78,6 +78,11 @@ func TestEscapesOfAResponseCountAsItsRequest(t *testing.T) {
 	expectEqual(t, "status with escapes and capacity", publishBody("\x00"), http.StatusCreated)
 }
 
+func formatPaddedRead(path string, paddingSize int) string {
+	return fmt.Sprintf("GET %s HTTP/1.1\r\nHost: node\r\nAuthorization: Bearer %s\r\nX-Padding: %s\r\n\r\n",
+		path, publishToken, strings.Repeat("x", paddingSize))
+}
+
 func TestTLSConnectionWithALargeBufferStaysOpenOnlyWithinTheLimit(t *testing.T) {
 	large := `{"body":"` + strings.Repeat("x", 60_000) + `"}`
 	for _, test := range []struct {
@@ -87,7 +92,10 @@ func TestTLSConnectionWithALargeBufferStaysOpenOnlyWithinTheLimit(t *testing.T) 
 		{name: "with capacity", request: formatPublish("/v1/bulletins", "", large), isKept: true},
 		{name: "small", request: formatPublish("/v1/bulletins", "", `{"body":"x"}`), isExhausted: true, isKept: true},
 		{name: "large", request: formatPublish("/v1/bulletins", "", large), isExhausted: true, isAnnounced: true},
-		{name: "unread", request: formatPublish("/v1/unknown", "", large), isExhausted: true},
+		{name: "unread with capacity", request: formatPublish("/v1/unknown", "", large), isKept: true},
+		{name: "unread", request: formatPublish("/v1/unknown", "", large), isExhausted: true, isAnnounced: true},
+		{name: "large header", request: formatPaddedRead("/healthz", 15_000), isExhausted: true, isAnnounced: true},
+		{name: "small header", request: formatPaddedRead("/healthz", 10), isExhausted: true, isKept: true},
 	} {
 		t.Run(test.name, func(t *testing.T) {
 			f, socket := dialServer(t, true, 0)
@@ -158,6 +166,28 @@ func TestLargeHeadersShareALimit(t *testing.T) {
 			requireValue(io.WriteString(socket, large))(t)
 			expectResponse(t, reader, http.StatusTooManyRequests, `"code":"overloaded"`)
 		}
+	}
+}
+
+func TestStreamOnAReusedConnectionHoldsOnlyTheSizeOfItsHeader(t *testing.T) {
+	const paddingSize = 17_000
+	f, socket := dialServer(t, false, 0)
+	reader := bufio.NewReader(socket)
+	requireValue(io.WriteString(socket, formatPaddedRead("/v1/roster", 1)))(t)
+	expectResponse(t, reader, http.StatusOK, "members")
+	requireValue(io.WriteString(socket, formatPaddedRead("/v1/stream", paddingSize)))(t)
+	expectEqual(t, "status line", requireValue(reader.ReadString('\n'))(t), "HTTP/1.1 200 OK\r\n")
+	rest := f.server.listener.(*limitedListener).headers.newLease(new(connection))
+	expectEqual(t, "the rest of the limit is free", rest.tryToCover(headerLimits.capacity-paddingSize-200), true)
+	expectEqual(t, "the header's part is free", rest.tryToCover(headerLimits.capacity-paddingSize), false)
+}
+
+func TestTLSConnectionHoldsNoLeaseAfterASmallBody(t *testing.T) {
+	for _, path := range []string{"/v1/bulletins", "/v1/unknown"} {
+		f, socket := dialServer(t, true, 0)
+		requireValue(io.WriteString(socket, formatPublish(path, "", `{"body":"x"}`)))(t)
+		requireValue(bufio.NewReader(socket).ReadByte())(t)
+		waitUntil(t, "the lease is released", func() bool { return f.server.listener.(*limitedListener).tlsBuffers.countLeases() == 0 })
 	}
 }
 

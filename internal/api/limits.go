@@ -38,6 +38,8 @@ const (
 	smallHeaderSize = 4 << 10
 	// smallTLSBufferSize holds a handshake, or a request with a short bulletin.
 	smallTLSBufferSize = 6 << 10
+	// maxTLSBufferSize is reserved while a body is unread, since net/http discards one only after the handler's last decision.
+	maxTLSBufferSize = 70 << 10
 
 	// maxPublishSize admits the largest content with every byte escaped as \u00XX.
 	maxPublishSize = 8 * evidence.MaxBodySize

@@ -85,6 +85,21 @@ func (l *lease) tryToCover(size int64) (isCovered bool) {
 	return size <= l.size
 }
 
+// tryToResize is tryToCover that also lowers the lease to size.
+func (l *lease) tryToResize(size int64) (isCovered bool) {
+	p := l.pool
+	p.mutex.Lock()
+	if size == 0 {
+		l.releaseLocked()
+	} else if size < l.size {
+		p.semaphore.Release(l.size - size)
+		l.size = size
+	}
+	isCovered = size == l.size
+	p.mutex.Unlock()
+	return isCovered || l.tryToCover(size)
+}
+
 // coverOrEvict is tryToCover that first closes stalled connections, if it must.
 func (l *lease) coverOrEvict(size int64) (isCovered bool) {
 	if l.tryToCover(size) {

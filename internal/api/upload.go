@@ -90,11 +90,8 @@ func (u *upload) releaseBytes() {
 
 // readBody reads at most maxSize bytes of request.
 func (u *upload) readBody(response http.ResponseWriter, request *http.Request, maxSize int64) ([]byte, error) {
-	defer func() {
-		if u.connection.endWait(); !u.connection.coverTLSBuffer() {
-			response.Header().Set("Connection", "close")
-		}
-	}()
+	defer u.connection.decideKeepAlive(response, 0)
+	defer u.connection.endWait()
 	var err error
 	if expectedSize := max(request.ContentLength, 0); expectedSize > maxSize {
 		err = &http.MaxBytesError{}
