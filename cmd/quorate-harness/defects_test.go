@@ -24,9 +24,7 @@ var runsSeededDefects = flag.Bool("seeded-defects", false,
 type defect struct {
 	Name, Scenario string
 	Rule           checker.Rule
-	// RetryCount further runs may follow if the attack must win a race to reach the defect.
-	RetryCount int                                            `toml:"retry_count"`
-	Patches    []struct{ Path, Original, Replacement string } `toml:"patch"`
+	Patches        []struct{ Path, Original, Replacement string } `toml:"patch"`
 }
 
 func readDefects(t *testing.T) []defect {
@@ -106,17 +104,9 @@ func TestSeededDefectsAreCaught(t *testing.T) {
 		}
 		t.Run(seeded.Name, func(t *testing.T) {
 			t.Parallel()
-			var violations checker.Violations
-			binary, index := seeded.buildBinary(t), -1
-			for attempt := 0; attempt <= seeded.RetryCount && index < 0; attempt++ {
-				process := startBinary(t, binary, "run", scenarioPath, "--json", "--dir", t.TempDir())
-				if err := process.Wait(); err != nil && process.ProcessState.ExitCode() != exitCodeViolation {
-					t.Fatalf("the run ended with %v, expected exit code %d\n%s", err, exitCodeViolation, &process.stderr)
-				} else if err != nil {
-					violations = process.parseResult(t).Violations
-				}
-				index = slices.IndexFunc(violations, func(violation checker.Violation) bool { return violation.Rule == seeded.Rule })
-			}
+			process := startBinary(t, seeded.buildBinary(t), "run", scenarioPath, "--json", "--dir", t.TempDir())
+			violations := process.waitForExit(t, exitCodeViolation).parseResult(t).Violations
+			index := slices.IndexFunc(violations, func(violation checker.Violation) bool { return violation.Rule == seeded.Rule })
 			if index < 0 {
 				t.Fatalf("violations are %+v, expected the rule %q among them", violations, seeded.Rule)
 			}

@@ -3,6 +3,8 @@ package byzantine
 import (
 	"math/rand/v2"
 	"slices"
+	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/hillcrest-clearing/quorate/evidence"
@@ -32,11 +34,49 @@ func (m *member) startDelivery(peers []int, links []*evidence.Link) {
 
 // splitBatches sends the victims another halt under the sequence of each batch. The
 // other members can still certify the node's own batch, so the stream goes on.
+//
+// The halt usually races the relay's link of the batch. Once in each forkInterval, the
+// node is blocked until forkChain has ended, so that no relay has the batch before.
 func splitBatches(m *member) {
+	const forkInterval = 500 * time.Millisecond
+	var isForkDue atomic.Bool
+	isForkDue.Store(true)
+	m.runPeriodically(forkInterval, func(int) { isForkDue.Store(true) })
 	observeOwnBatches(m, func(head evidence.Head, ancestors []evidence.Entry, batch *evidence.Batch) {
 		conflict := m.signBatch(head, batch.FirstSequence, conflictingBody, batch.MinAccepted)
-		m.startDelivery(m.victims, m.buildChain(head, m.pickRound(), append(ancestors, conflict)...))
+		if len(ancestors) == 0 && isForkDue.Load() {
+			m.forkChain(head, conflict, batch)
+			isForkDue.Store(false)
+		} else {
+			m.startDelivery(m.victims, m.buildChain(head, m.pickRound(), append(ancestors, conflict)...))
+		}
 	})
+}
+
+// forkChain takes conflict through both phases at the victims, and batch at all other peers. It
+// shows a certificate only once both branches have ended that phase, so that neither displaces the other.
+func (m *member) forkChain(head evidence.Head, conflict, batch evidence.Entry) {
+	others := slices.DeleteFunc(slices.Clone(m.peers), func(peer int) bool { return slices.Contains(m.victims, peer) })
+	branches := []*struct {
+		peers   []int
+		subject evidence.Entry
+		links   []evidence.Delivery
+	}{{peers: m.victims, subject: conflict}, {peers: others, subject: batch}}
+	var phase sync.WaitGroup
+	for _, branch := range branches {
+		phase.Go(func() { branch.links = m.echoSubjects(branch.peers, head, branch.subject) })
+	}
+	phase.Wait()
+	for _, branch := range branches {
+		phase.Go(func() { branch.links = m.confirmChain(branch.peers, branch.links) })
+	}
+	phase.Wait()
+	for _, branch := range branches {
+		if branch.links != nil {
+			m.pushChain(branch.links, branch.peers...)
+			go m.pushChain(branch.links, m.self) // The node is blocked.
+		}
+	}
 }
 
 // splitStamps sends the victims a link of its own for each batch. Its round is above the

@@ -99,6 +99,18 @@ func TestDelivery(t *testing.T) {
 	})
 }
 
+func TestCopiesThatAreStreamedOutOfOrderMustAgree(t *testing.T) {
+	changed := newValidHistory()
+	for member := range 2 {
+		stream := &changed.Streams[member]
+		stream.Deliveries = append(stream.Deliveries, history.Delivery{At: time.Second, Sequence: 9, RecordHash: history.Hash(member)})
+	}
+	violations := checker.Check(changed, nil)
+	if !slices.ContainsFunc(violations, func(violation checker.Violation) bool { return violation.Rule == checker.Agreement }) {
+		t.Errorf("violations are %+v, expected the rule agreement among them", violations)
+	}
+}
+
 func TestDurability(t *testing.T) {
 	refuseCursor := func(r *run) { r.CursorRefusals = []history.Exchange{newExchange(1, http.StatusGone, 600, 601)} }
 	failArchive := func(localRetention time.Duration, statusCode int) func(*run) {

@@ -54,8 +54,12 @@ func (c *checker) checkStreams() []subscription {
 // checkCopy compares a record that member served with the first streamed copy. It returns false if there is none.
 func (c *checker) checkCopy(member, sender int, sequence uint64, hash history.Hash, at time.Duration) bool {
 	c.issuedHeads[sender] = max(c.issuedHeads[sender], sequence)
-	c.checkUniqueness(member, sender, sequence, hash, at)
 	record := c.findDelivered(sender, sequence)
+	if len(c.GroupRestores) > 0 {
+		c.checkUniqueness(Recovery, member, sender, sequence, hash, at)
+	} else if record == nil { // c.delivered lacks a record that was streamed out of order.
+		c.checkUniqueness(Agreement, member, sender, sequence, hash, at)
+	}
 	if record == nil {
 		return false
 	}
@@ -68,14 +72,11 @@ func (c *checker) checkCopy(member, sender int, sequence uint64, hash history.Ha
 }
 
 // checkUniqueness compares a record with the first copy in any stream, response or backup, of any generation.
-func (c *checker) checkUniqueness(member, sender int, sequence uint64, hash history.Hash, at time.Duration) {
-	if len(c.GroupRestores) == 0 {
-		return // The streams have every record, so checkCopy suffices.
-	}
+func (c *checker) checkUniqueness(rule Rule, member, sender int, sequence uint64, hash history.Hash, at time.Duration) {
 	if first, exists := c.firstHashes[recordKey{sender, sequence}]; !exists {
 		c.firstHashes[recordKey{sender, sequence}] = hash
 	} else if first != hash {
-		c.failf(Recovery, member, at, "%s differs from an earlier stream, response or backup", formatRecordName(sender, sequence))
+		c.failf(rule, member, at, "%s differs from an earlier stream, response or backup", formatRecordName(sender, sequence))
 	}
 }
 

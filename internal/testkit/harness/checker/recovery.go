@@ -119,7 +119,7 @@ func (c *checker) checkBackup(backup history.Backup) {
 		}
 	}
 	for _, record := range backup.Records {
-		c.checkUniqueness(backup.Member, int(record.Sender), record.Sequence, record.RecordHash, restoredAt)
+		c.checkUniqueness(Recovery, backup.Member, int(record.Sender), record.Sequence, record.RecordHash, restoredAt)
 		requireRecord(int(record.Sender), record.Sequence, c.wasDeclaredLost(int(record.Sender), record.Sequence))
 	}
 }
