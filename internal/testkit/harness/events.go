@@ -52,11 +52,16 @@ func (r *runner) applyEvents(ctx context.Context, events []scenario.Event) error
 		if err := timeline.SleepUntil(ctx, r.clock, r.setup.LoadStart+event.At.Duration); err != nil {
 			return err
 		}
-		r.waitForHiddenLink(ctx, events[index:])
+		if hasDueReveal(events[index:]) { // The faults beside a reveal remove a voter that the certificate needs.
+			r.waitForAttack(ctx, byzantine.HiddenLinkLogMessage, event.At.Duration, events[index:])
+		}
 		if err := r.applyEvent(ctx, event); errors.Is(err, errNotResumed) {
 			return nil
 		} else if err != nil {
 			return fmt.Errorf("event %q at %s: %w", event.Action, event.At, err)
+		}
+		if event.Action == scenario.Reveal { // The faults after it would remove the member that gets the certificate.
+			r.waitForAttack(ctx, byzantine.RevealedLinkLogMessage, event.At.Duration, events[index+1:])
 		}
 		if event.Action == scenario.WaitForRecovery {
 			now := (r.clock.GetNow().Start - r.setup.LoadStart).Truncate(time.Millisecond)
@@ -69,28 +74,30 @@ func (r *runner) applyEvents(ctx context.Context, events []scenario.Event) error
 	return nil
 }
 
-// waitForHiddenLink postpones events, of which the first is due, if a reveal is due too and no member has a certified link to hide.
-// The faults beside a reveal remove a voter that the certificate needs. No event moves beyond the scenario's duration.
-func (r *runner) waitForHiddenLink(ctx context.Context, events []scenario.Event) {
-	dueAt, faulty := events[0].At.Duration, r.state.GetFaulty()
-	isDueReveal := func(event scenario.Event) bool { return event.Action == scenario.Reveal && event.At.Duration == dueAt }
-	hasHiddenLink := func() bool {
+// hasDueReveal reports whether a reveal is due at the time of the first of events.
+func hasDueReveal(events []scenario.Event) bool {
+	isDueReveal := func(event scenario.Event) bool { return event.Action == scenario.Reveal && event.At == events[0].At }
+	return slices.ContainsFunc(events, isDueReveal)
+}
+
+// waitForAttack waits until a Byzantine member has logged message, for at most the scenario's timeout.
+// It postpones events by the time since dueAt, also beyond the end of the load.
+func (r *runner) waitForAttack(ctx context.Context, message string, dueAt time.Duration, events []scenario.Event) {
+	faulty := r.state.GetFaulty()
+	hasLogged := func() bool {
 		return slices.ContainsFunc(faulty, func(member int) bool {
 			text, _ := os.ReadFile(localcluster.GetLogPath(r.Directory, member)) // an unreadable log only prolongs the wait
-			return bytes.Contains(text, []byte(byzantine.HiddenLinkLogMessage))
+			return bytes.Contains(text, []byte(message))
 		})
 	}
 	// Separate machines share only the planned times.
-	if r.remoteClock != nil || len(faulty) == 0 || !slices.ContainsFunc(events, isDueReveal) || hasHiddenLink() {
+	if r.remoteClock != nil || len(faulty) == 0 || hasLogged() {
 		return
 	}
-	maxDelay := max(0, r.plan.Duration.Duration-events[len(events)-1].At.Duration)
-	var delay time.Duration
-	wait.ForCondition(ctx, r.getPollInterval(), func() bool {
-		delay = min(r.clock.GetNow().Start-r.setup.LoadStart-dueAt, maxDelay)
-		return delay == maxDelay || hasHiddenLink()
-	})
-	postponeEvents(events, delay)
+	ctx, cancel := context.WithTimeout(ctx, r.plan.Timeout.Duration)
+	defer cancel()
+	wait.ForCondition(ctx, r.getPollInterval(), hasLogged)
+	postponeEvents(events, r.clock.GetNow().Start-r.setup.LoadStart-dueAt)
 }
 
 func postponeEvents(events []scenario.Event, delay time.Duration) {

@@ -10,8 +10,12 @@ import (
 	"github.com/hillcrest-clearing/quorate/internal/wire"
 )
 
-// HiddenLinkLogMessage is in a member's log once the link that it hides has its echo certificate.
-const HiddenLinkLogMessage = "gathered the echo certificate of the hidden link"
+const (
+	// HiddenLinkLogMessage is in a member's log once the link that it hides has its echo certificate.
+	HiddenLinkLogMessage = "gathered the echo certificate of the hidden link"
+	// RevealedLinkLogMessage is in a member's log once it has sent the certificate that it hid.
+	RevealedLinkLogMessage = "sent the certificate of the hidden link"
+)
 
 var hiddenBody = []byte("halt that one member sees")
 
@@ -31,6 +35,7 @@ func hideLink(m *member, gather func(c *ownChain, head evidence.Head) (reveal fu
 		} else if !isRevealed && m.shouldReveal.Load() {
 			if isRevealed = reveal(); isRevealed {
 				m.actionCount.Add(1)
+				log.Print(RevealedLinkLogMessage)
 			}
 		}
 	})
