@@ -16,13 +16,3 @@ func ExpectFailure(tb testing.TB, label string, violation error) {
 	}
 	tb.Logf("known bug %s occurred as expected: %v", label, violation)
 }
-
-// ReportRace logs whether a bug that depends on timing occurred. It never fails the test.
-func ReportRace(tb testing.TB, label string, violation error) {
-	tb.Helper()
-	if violation == nil {
-		tb.Logf("known bug %s did not occur in this run: it depends on timing, or it is fixed", label)
-		return
-	}
-	tb.Logf("known bug %s occurred in this run: %v", label, violation)
-}

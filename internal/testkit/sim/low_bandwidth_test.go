@@ -123,9 +123,8 @@ func TestGroupKeepsTimeAndDeliversAfterADropInBandwidth(t *testing.T) {
 				if oldestAge > maxPendingAge {
 					delay = fmt.Errorf("a batch waits %s, expected at most %s", oldestAge, maxPendingAge)
 				}
-				knownbug.ReportRace(t, "K24", lapse)
-				knownbug.ReportRace(t, "K160", delay)
 				if violation := errors.Join(lapse, delay); violation != nil {
+					t.Log(violation)
 					if violationCount.Add(1); seed == *firstSeed {
 						t.Error(violation)
 					}
@@ -133,4 +132,19 @@ func TestGroupKeepsTimeAndDeliversAfterADropInBandwidth(t *testing.T) {
 			})
 		}
 	}
+}
+
+// With each of these loads, about half of the seeds show the bug.
+func TestNoBatchOutlastsItsRequestAfterADropInBandwidth(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, "K160", findViolation(func(seed uint64) error {
+		bodySize, dropsShards := evidence.MaxBodySize, seed%2 == 1
+		if dropsShards {
+			bodySize = 64 << 10
+		}
+		if _, oldestAge := measureDropInBandwidth(t, seed, bodySize, dropsShards); oldestAge > maxPendingAge {
+			return fmt.Errorf("a batch waits %s, expected at most %s", oldestAge, maxPendingAge)
+		}
+		return nil
+	}))
 }

@@ -20,12 +20,29 @@ const smallTreeMemberCount = 25
 // newHealthyGroup returns stopped hosts with default limits, the peer layer and uplinks of 1 Gbit/s.
 func newHealthyGroup(t *testing.T, memberCount int) *largeGroup {
 	t.Helper()
+	return newSeededHealthyGroup(t, memberCount, *firstSeed)
+}
+
+func newSeededHealthyGroup(t *testing.T, memberCount int, seed uint64) *largeGroup {
+	t.Helper()
 	settings := buildHealthySettings(memberCount)
 	settings.roster, settings.maxSupplyLength, settings.runsPeerLayer = testroster.NewGroup(memberCount).Roster, 1000, true
-	g := &largeGroup{simulation: newSimulation(settings, rand.New(rand.NewPCG(*firstSeed, 0)), nil), t: t}
+	g := &largeGroup{simulation: newSimulation(settings, rand.New(rand.NewPCG(seed, 0)), nil), t: t}
 	g.adversary.hasFairLottery, g.network.byteTime = true, 8*time.Nanosecond
 	g.senders, g.queuedCounts = slices.Clone(g.hosts), make([]int, memberCount)
 	return g
+}
+
+// findViolation returns the first error of simulate among several seeds, or nil. A bug that
+// occurs with only some seeds thus stays visible when an unrelated change reorders the events.
+func findViolation(simulate func(seed uint64) error) error {
+	const seedCount = 16
+	for seed := *firstSeed; seed < *firstSeed+seedCount; seed++ {
+		if err := simulate(seed); err != nil {
+			return fmt.Errorf("seed %d: %w", seed, err)
+		}
+	}
+	return nil
 }
 
 func (g *largeGroup) startLoad() *largeGroup {
@@ -82,9 +99,11 @@ func TestLargeGroupStartsOnOverloadedHosts(t *testing.T) {
 
 func TestLargeGroupOnBusyHostsRefusesNothing(t *testing.T) {
 	t.Parallel()
-	g := newHealthyGroup(t, evidence.MaxSmallGroupSize+1).startLoad()
-	g.maxSyncTime = 900 * time.Millisecond
-	knownbug.ReportRace(t, "K27", g.findRefusal(15*time.Second))
+	knownbug.ExpectFailure(t, "K27", findViolation(func(seed uint64) error {
+		g := newSeededHealthyGroup(t, evidence.MaxSmallGroupSize+1, seed).startLoad()
+		g.maxSyncTime = 900 * time.Millisecond
+		return g.findRefusal(15 * time.Second)
+	}))
 }
 
 func TestSlowDisksCauseNoRefusal(t *testing.T) {
@@ -99,13 +118,15 @@ func TestSlowDisksCauseNoRefusal(t *testing.T) {
 func TestStarvedHostsRefuseNothing(t *testing.T) {
 	t.Parallel()
 	const memberCount, maxPause = 7, time.Second
-	g := newHealthyGroup(t, memberCount).startLoad()
-	g.scheduleRepeatedly(maxPause/memberCount, func() bool {
-		starved := drawElement(g.random, g.hosts...)
-		starved.pausedUntil = max(starved.pausedUntil, g.elapsed+g.drawDuration(maxPause))
-		return true
-	})
-	knownbug.ReportRace(t, "K29", g.findRefusal(10*time.Second))
+	knownbug.ExpectFailure(t, "K29", findViolation(func(seed uint64) error {
+		g := newSeededHealthyGroup(t, memberCount, seed).startLoad()
+		g.scheduleRepeatedly(maxPause/memberCount, func() bool {
+			starved := drawElement(g.random, g.hosts...)
+			starved.pausedUntil = max(starved.pausedUntil, g.elapsed+g.drawDuration(maxPause))
+			return true
+		})
+		return g.findRefusal(10 * time.Second)
+	}))
 }
 
 func TestPausedRelayStallsBusyHostsForAtMost100ms(t *testing.T) {
@@ -137,21 +158,23 @@ func (s *simulation) measureStall(observer *host, duration time.Duration) (stall
 
 func TestTwinsOnBusyHostsCauseNoRefusal(t *testing.T) {
 	t.Parallel()
-	g := newHealthyGroup(t, smallTreeMemberCount)
-	g.senders = g.senders[maxFloodingMemberCount:]
-	g.queuedCounts, g.network.messageTime = g.queuedCounts[:len(g.senders)], 2*time.Millisecond
-	g.startLoad()
-	for member := range maxFloodingMemberCount {
-		g.adversary.faultyMembers.addIndex(member)
-		g.addHost(member).start()
-	}
-	g.scheduleRepeatedly(20*time.Millisecond, func() bool {
-		for _, twins := range g.hostsByMember[:maxFloodingMemberCount] {
-			drawElement(g.random, twins...).publish(make([]byte, bodySize))
+	knownbug.ExpectFailure(t, "K31", findViolation(func(seed uint64) error {
+		g := newSeededHealthyGroup(t, smallTreeMemberCount, seed)
+		g.senders = g.senders[maxFloodingMemberCount:]
+		g.queuedCounts, g.network.messageTime = g.queuedCounts[:len(g.senders)], 2*time.Millisecond
+		g.startLoad()
+		for member := range maxFloodingMemberCount {
+			g.adversary.faultyMembers.addIndex(member)
+			g.addHost(member).start()
 		}
-		return true
-	})
-	knownbug.ReportRace(t, "K31", g.findRefusal(10*time.Second))
+		g.scheduleRepeatedly(20*time.Millisecond, func() bool {
+			for _, twins := range g.hostsByMember[:maxFloodingMemberCount] {
+				drawElement(g.random, twins...).publish(make([]byte, bodySize))
+			}
+			return true
+		})
+		return g.findRefusal(10 * time.Second)
+	}))
 }
 
 // The tree has copied the block before any member can know of the drop.
