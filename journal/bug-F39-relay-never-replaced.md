@@ -16,3 +16,6 @@ links as fetch replies with `HasMore`. Every node then counted as behind, and a 
 **Tests.** `TestFaultyPeersAloneCannotMakeAMemberCountAsBehind` in `catchup`, and `TestMemberThatIsBehindStillReachesItsFallback` in `election`.
 
 **Cost.** A member that catches up while it has entries outstanding can now claim an omission, within the budgets for claims.
+
+**The attack on two phases.** `TestRelayThatSuppliesLinksInBulkCannotCensorASender` in `sim` plays the relay against a whole engine that is not current. It fails with either of the first two rules removed.
+On real nodes the attack no longer reaches that state, because of the third.
