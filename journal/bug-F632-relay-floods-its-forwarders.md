@@ -25,6 +25,8 @@ the time returns. On a busy host of a large group it ends with the lapse, since 
 | Limit the backlog of the send queues | One large message for each child already takes longer than a round may. |
 | Refund a budget with the delivered bytes | It needs a model of every overhead, and the faulty senders' valid batches earn refunds too. |
 
+[F730](bug-F730-limit-outlasts-an-honest-outage.md) has since changed that rate, and when the limit ends.
+
 **Cost.** A member that has lost its time once is a poor forwarder for that term. After a lapse of the whole group under load, the relay may be replaced once.
 
 **Limit.** A faulty relay can still interrupt the time once in each term that it wins.

@@ -39,12 +39,10 @@ type Controller struct {
 	controlBudgets
 	bulkBudgets
 	unsolicitedBudgets
+	copyBudgets
 	// forwarding pays for what this node passes on for roots other than the current relay, and relayForwarding for that one.
 	forwarding      *ratelimit.FairShare
 	relayForwarding ratelimit.Bucket
-	// relayCopies pays for the bytes of the relay's copies while this node lacksTime, or hasLostTime in this relay's term.
-	relayCopies            ratelimit.Bucket
-	lacksTime, hasLostTime bool
 }
 
 type peer struct {
@@ -65,7 +63,7 @@ func NewController(roster *evidence.Roster, self int) *Controller {
 	return &Controller{
 		roster: roster, self: self, peers: make([]peer, memberCount),
 		relays:         NoRelays,
-		controlBudgets: newControlBudgets(memberCount), bulkBudgets: newBulkBudgets(memberCount),
+		controlBudgets: newControlBudgets(memberCount), bulkBudgets: newBulkBudgets(memberCount), copyBudgets: newCopyBudgets(roster),
 		forwarding:         ratelimit.NewFairShare(memberCount, 2, 1),
 		unsolicitedBudgets: unsolicitedBudgets{unsolicited: ratelimit.NewFairShare(memberCount, 1, 1)},
 	}
@@ -75,7 +73,7 @@ func NewController(roster *evidence.Roster, self int) *Controller {
 func (c *Controller) SetRelays(relays broadcast.Relays) (isReplaced bool) {
 	isReplaced = c.relays.Current == c.self && relays.Current != c.self
 	if relays.Current != c.relays.Current {
-		if c.relayForwarding, c.hasLostTime = (ratelimit.Bucket{}), false; c.relays.Current != broadcast.NoRelay {
+		if c.relayForwarding = (ratelimit.Bucket{}); c.relays.Current != broadcast.NoRelay {
 			c.peers[c.relays.Current].relaysUntil = afterNextBlock
 		}
 		if relays.Current == c.self {

@@ -1,12 +1,10 @@
 package admission
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
 	"github.com/hillcrest-clearing/quorate/internal/dissemination"
-	"github.com/hillcrest-clearing/quorate/internal/testkit/knownbug"
 	"github.com/hillcrest-clearing/quorate/internal/wire"
 )
 
@@ -14,7 +12,7 @@ import (
 func TestCopiesForFaultyOpenersFitASlowUplink(t *testing.T) {
 	const duration, uplinkBytesPerSecond = time.Minute, 50_000_000 / 8
 	c, envelope := newTestController(61), &dissemination.Envelope{Message: buildMessage(wire.MaxKind+1, 15_000)}
-	c.RecordTimeChange(false, false)
+	c.SetCopyLimits(limitsWithoutTime)
 	data := dissemination.EncodeEnvelope(envelope)
 	arrival := &dissemination.Arrival{Envelope: envelope, IsNew: true, Children: make([]int, 16)}
 	var copiedBytes int64
@@ -25,9 +23,7 @@ func TestCopiesForFaultyOpenersFitASlowUplink(t *testing.T) {
 			}
 		}
 	}
-	var violation error
 	if rate := copiedBytes / int64(duration/time.Second); rate > uplinkBytesPerSecond {
-		violation = fmt.Errorf("the copies take %d bytes a second, expected at most %d", rate, uplinkBytesPerSecond)
+		t.Errorf("the copies take %d bytes a second, expected at most %d", rate, uplinkBytesPerSecond)
 	}
-	knownbug.ExpectFailure(t, "F633", violation)
 }

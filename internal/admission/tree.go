@@ -19,8 +19,6 @@ const (
 	// A block and a certificate in each cycle fit the former.
 	relayCostFactor, otherCostFactor = 4, 8
 	relayForwardingBurst             = 2 * time.Second
-	// relayCopiesBurst holds the shards of a block with a batch of the greatest size.
-	relayCopiesBurst = time.Second
 	// replyByteCost pays for the tags of a bundle, which only its root checks.
 	replyByteCost = 16 * time.Nanosecond
 )
@@ -30,7 +28,7 @@ const (
 //
 // The root pays for a new, authentic envelope, and peer for anything else. A forwarder cannot check the tags of others,
 // so a faulty root can make it send useless envelopes. At the rates above they cost less than its control share.
-// A member that gets too many useless bytes of the relay tells the forwarder to stop. See also RecordTimeChange.
+// A member that gets too many useless bytes of the relay tells the forwarder to stop. See also copyBudgets.
 func (c *Controller) AdmitArrival(now time.Duration, peer int, data []byte, arrival *dissemination.Arrival, err error) bool {
 	if arrival != nil && arrival.IsNew {
 		c.chargeControl(now, arrival.Root, EstimateCost(len(data)-len(arrival.Message), 0))
@@ -54,7 +52,7 @@ func (c *Controller) AdmitArrival(now time.Duration, peer int, data []byte, arri
 	}
 	// The data of a reference lacks the message.
 	size := max(len(data), len(arrival.Message))
-	isAdmitted := c.admitRelayCopies(now, arrival.Root, size*len(arrival.Children)) &&
+	isAdmitted := c.admitCopies(now, arrival.Root, kind, size*len(arrival.Children)) &&
 		c.admitForwarding(now, arrival.Root, kind, size, messageCost)
 	arrival.UsesCollector = arrival.UsesCollector && isAdmitted
 	return isAdmitted
@@ -72,20 +70,7 @@ func (c *Controller) AdmitShard(now time.Duration, peer int, data []byte, shard 
 	c.ChargeMessage(now, peer, dispersal.KindShard, len(data), Work{IsInvalid: shard == nil})
 	size := len(data) * len(c.peers)
 	return shard != nil && (shard.GetRoot() != peer ||
-		c.admitRelayCopies(now, peer, size) && c.admitForwarding(now, peer, wire.KindBlock, size, EstimateCost(len(data), 0)))
-}
-
-// RecordTimeChange follows each loss and return of trusted time. A faulty relay can fill this node's uplink with copies until the time
-// rounds fail, and no member complains without time. So a loss limits the copies to 1 MB/s until the next relay.
-// If isHostBusy explains the loss, the limit ends with it.
-func (c *Controller) RecordTimeChange(hasTime, isHostBusy bool) {
-	c.lacksTime, c.hasLostTime = !hasTime, c.hasLostTime || !hasTime && !c.lacksTime && !isHostBusy
-}
-
-// admitRelayCopies reports whether this node may send copies of byteCount bytes in total, if root is the current relay.
-func (c *Controller) admitRelayCopies(now time.Duration, root, byteCount int) bool {
-	return root != c.relays.Current || !c.lacksTime && !c.hasLostTime ||
-		c.relayCopies.TryCharge(now, time.Duration(byteCount)*forwardedByteTime, relayCopiesBurst)
+		c.admitCopies(now, peer, wire.KindBlock, size) && c.admitForwarding(now, peer, wire.KindBlock, size, EstimateCost(len(data), 0)))
 }
 
 // admitForwarding reports whether this node passes on size bytes of a message of root.

@@ -94,29 +94,26 @@ func TestOnlyRelaysUseTheirTree(t *testing.T) {
 	}
 }
 
+var limitsWithoutTime = broadcast.CopyLimits{LimitsRounds: true, LimitsBlocks: true}
+
 func TestLossOfTimeLimitsTheCopiesOfTheRelay(t *testing.T) {
 	const sentCount, size, duration = 500, 200_000, 9 * time.Second
-	const limitedCount = int((duration + relayCopiesBurst) / forwardedByteTime / size)
-	loseTime := func(c *Controller, isHostBusy bool) { c.RecordTimeChange(false, isHostBusy) }
-	regainTime := func(c *Controller) { c.RecordTimeChange(true, false) }
-	replaceRelay := func(c *Controller) {
-		c.SetRelays(NoRelays)
-		c.SetRelays(broadcast.Relays{Current: current, Successor: successor, Previous: previous})
-	}
-	for name, test := range map[string]struct {
-		prepare       func(c *Controller)
+	const limitedCount = int((duration + blockCopyBurst) / blockCopyByteTime / size)
+	for _, test := range []struct {
+		limits        broadcast.CopyLimits
+		kind          wire.Kind
 		expectedCount int
 	}{
-		"without time":                    {func(c *Controller) { loseTime(c, true); replaceRelay(c) }, limitedCount},
-		"after a loss":                    {func(c *Controller) { loseTime(c, false); regainTime(c) }, limitedCount},
-		"after a loss on a busy host":     {func(c *Controller) { loseTime(c, true); regainTime(c) }, sentCount},
-		"after a loss in an earlier term": {func(c *Controller) { loseTime(c, false); replaceRelay(c); regainTime(c) }, sentCount},
+		{limitsWithoutTime, wire.KindBlock, limitedCount},
+		{broadcast.CopyLimits{LimitsRounds: true}, wire.KindBlock, sentCount},
+		{broadcast.CopyLimits{LimitsRounds: true}, wire.MaxKind + 1, 25},
+		{broadcast.CopyLimits{}, wire.MaxKind + 1, sentCount},
 	} {
 		c := newTestController(61)
-		test.prepare(c)
-		count := countForwarded(t, c, current, buildMessage(wire.KindBlock, size), sentCount, duration)
+		c.SetCopyLimits(test.limits)
+		count := countForwarded(t, c, current, buildMessage(test.kind, size), sentCount, duration)
 		if count > test.expectedCount || count < test.expectedCount-1 {
-			t.Errorf("%s: %d blocks are forwarded, expected %d", name, count, test.expectedCount)
+			t.Errorf("%+v: %d messages are forwarded", test, count)
 		}
 	}
 }
@@ -125,13 +122,13 @@ func TestLimitAfterALossOfTimeCountsEveryCopy(t *testing.T) {
 	envelope := &dissemination.Envelope{Root: current, Message: buildMessage(wire.KindBlock, 200_000)}
 	for childCount, expected := range map[int]bool{1: true, 16: false} {
 		c, arrival := newTestController(61), &dissemination.Arrival{Envelope: envelope, IsNew: true, Children: make([]int, childCount)}
-		c.RecordTimeChange(false, false)
+		c.SetCopyLimits(limitsWithoutTime)
 		if isAdmitted := c.AdmitArrival(0, current, dissemination.EncodeEnvelope(envelope), arrival, nil); isAdmitted != expected {
 			t.Errorf("AdmitArrival for %d children returns %t, expected %t", childCount, isAdmitted, expected)
 		}
 	}
 	c := newTestController(61)
-	c.RecordTimeChange(false, false)
+	c.SetCopyLimits(limitsWithoutTime)
 	code := dispersal.NewCode(c.roster)
 	data := code.SplitBlock(current, make([]byte, 400_000))[self]
 	shard, err := code.ParseShard(self, current, data)

@@ -43,6 +43,7 @@ type Election struct {
 	monitor monitor
 	prober  prober
 	backoff backoff
+	lapses  lapses
 	// term and relays are those that this member follows, since startedAt.
 	term      uint64
 	relays    Relays
@@ -196,6 +197,7 @@ func (e *Election) Tick() {
 		e.monitor.excusePause(e.member.Timing.TickInterval)
 	}
 	e.leaveExposedRelay()
+	e.lapses.recordSample(e.member.Now)
 	e.monitor.expireMeasurements()
 	e.updateTimeout()
 	if e.terms.renewComplaint(); !e.terms.hasAsked() && !e.IsTermEnding() {
@@ -208,7 +210,7 @@ func (e *Election) Tick() {
 	case e.terms.current == 0:
 		e.terms.requestFirstTerm()
 	case e.IsTermEnding():
-	case relay == local.NoMember || e.member.Now.Counter-e.startedAt > maxTermLength && e.monitor.mayBeBeaten():
+	case relay == local.NoMember || e.lapses.isRepeated() || e.member.Now.Counter-e.startedAt > maxTermLength && e.monitor.mayBeBeaten():
 		e.terms.sendComplaint()
 	default:
 		e.complainForSenders()
@@ -264,7 +266,7 @@ func (e *Election) Update() (isNew bool) {
 	}
 	e.relays.Successor = getOwner(e.terms.winners[1])
 	if isNew = relay != e.relays.Current || e.IsTermEnding(); relay != e.relays.Current {
-		e.relays.Current, e.relays.Previous, e.blockAt = relay, e.relays.Current, local.Never
+		e.relays.Current, e.relays.Previous, e.blockAt, e.lapses.relayCount = relay, e.relays.Current, local.Never, 0
 	}
 	if e.IsTermEnding() {
 		e.startTerm()

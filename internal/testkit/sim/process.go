@@ -116,10 +116,7 @@ func (p *process) refreshLinks() {
 func (p *process) flushOutput() {
 	output := p.engine.TakeOutput()
 	if p.peers != nil {
-		if p.timekeeper != nil {
-			now := p.readNow()
-			p.peers.budgets.RecordTimeChange(now.HasTime, now.IsHostBusy)
-		}
+		p.peers.budgets.SetCopyLimits(p.engine.GetCopyLimits())
 		if p.peers.budgets.SetRelays(p.engine.GetRelays()) {
 			p.peers.tree.RetireBlocks()
 		}
