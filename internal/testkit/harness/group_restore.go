@@ -1,6 +1,7 @@
 package harness
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -16,6 +17,7 @@ import (
 	"github.com/hillcrest-clearing/quorate/internal/testkit/harness/history"
 	"github.com/hillcrest-clearing/quorate/internal/testkit/harness/observer"
 	"github.com/hillcrest-clearing/quorate/internal/testkit/harness/scenario"
+	"github.com/hillcrest-clearing/quorate/internal/wait"
 )
 
 // groupRestores is the state of the action restore_group.
@@ -23,7 +25,7 @@ type groupRestores struct {
 	list []history.GroupRestore
 	// isPending is true from a restore until the next wait_for_recovery has ended.
 	isPending bool
-	// arguments name the members that the pending restore leaves out.
+	// arguments name the members that the pending restore leaves out or trusts.
 	arguments []string
 	// readers fill records, which maps each restoredDisk to its history.Deliveries.
 	readers errgroup.Group
@@ -90,6 +92,42 @@ func (r *runner) startGeneration(targets []int) error {
 			m.tasks[subscriptionTask] = m.observer.StartSubscription(m.lifetime)
 		}
 	})
+	return nil
+}
+
+// resolveUnprovenBackups acts as the operators of a pending restore, until the fault-free members are ready or ctx ends. If a status
+// names the holder of an unproven backup, they restart with an honest one in restore_trusted, and a Byzantine one in restore_without.
+func (r *runner) resolveUnprovenBackups(ctx context.Context) error {
+	members := slices.DeleteFunc(slices.Clone(r.members), func(m *member) bool { return m == nil || !m.isFaultFree() })
+	isImpaired := func(m *member) bool { return r.checkImpaired(m.index) }
+	for r.restores.isPending && slices.ContainsFunc(members, isImpaired) && wait.ForDuration(ctx, r.getPollInterval()) {
+		var holders, arguments []string
+		for _, m := range members {
+			holders = append(holders, m.observer.ListUnprovenHolders(ctx)...)
+		}
+		for index, m := range r.members {
+			name := localcluster.FormatMemberName(index)
+			switch argument := "--restore-trusted=" + name; {
+			case m == nil || m.isLeftOut || !slices.Contains(holders, name) || slices.Contains(r.restores.arguments, argument):
+			case r.state.IsByzantine(index):
+				m.isLeftOut, arguments = true, append(arguments, "--restore-without="+name)
+			default:
+				arguments = append(arguments, argument)
+			}
+		}
+		if arguments == nil {
+			continue
+		}
+		r.Logger.Info("restarting the members as their status advises", "arguments", arguments)
+		r.restores.arguments = append(r.restores.arguments, arguments...)
+		restart := &scenario.Event{Action: scenario.Restart}
+		for _, m := range members {
+			m.announceEvent(restart)
+			if err := m.applyEvent(restart, r.state.GetFaults(m.index)); err != nil {
+				return err
+			}
+		}
+	}
 	return nil
 }
 

@@ -20,12 +20,17 @@ func (r *runner) waitForRecovery(ctx context.Context) error {
 	if err := r.rosters.tasks.Wait(); err != nil {
 		return err
 	}
+	serviceCtx, cancel := context.WithTimeout(ctx, r.plan.Timeout.Duration)
+	defer cancel()
+	if err := r.resolveUnprovenBackups(serviceCtx); err != nil {
+		return err
+	}
 	var hasFailed atomic.Bool
 	r.forEachMember(func(m *member) {
-		if len(r.state.GetFaults(m.index)) > 0 || r.state.IsByzantine(m.index) {
+		if !m.isFaultFree() {
 			return
 		}
-		if step := m.waitForService(ctx); step != "" {
+		if step := m.waitForService(serviceCtx); step != "" {
 			hasFailed.Store(true)
 			stall := history.Anomaly{
 				Member: m.index, At: r.clock.GetNow().End,
@@ -41,11 +46,13 @@ func (r *runner) waitForRecovery(ctx context.Context) error {
 	return r.refreshRoster(ctx)
 }
 
-// waitForService returns the description of the step that did not succeed within the scenario's timeout, or "".
+func (m *member) isFaultFree() bool {
+	return len(m.runner.state.GetFaults(m.index)) == 0 && !m.runner.state.IsByzantine(m.index)
+}
+
+// waitForService returns the description of the step that did not succeed before ctx ended, or "".
 func (m *member) waitForService(ctx context.Context) (failedStep string) {
 	r := m.runner
-	ctx, cancel := context.WithTimeout(ctx, r.plan.Timeout.Duration)
-	defer cancel()
 	for _, step := range []struct {
 		description string
 		isDone      func(context.Context) bool

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/hillcrest-clearing/quorate/client"
 )
@@ -22,6 +23,18 @@ func (o *Observer) HasCorrectSource(ctx context.Context) bool {
 	return slices.ContainsFunc(status.TimeSources, func(source client.SourceStatus) bool {
 		return source.Member == status.Member && !source.Faulty
 	})
+}
+
+// ListUnprovenHolders returns the names of the members for which the node's status asks its operator to set restore_trusted.
+func (o *Observer) ListUnprovenHolders(ctx context.Context) (names []string) {
+	var status client.Status
+	o.getJSON(ctx, "/v1/status", &status)
+	for _, problem := range status.Problems {
+		if problem.Code == "epoch_closing" && strings.Contains(problem.Action, "restore_trusted") {
+			names = append(names, problem.Members...)
+		}
+	}
+	return names
 }
 
 // DescribeProblems returns the problems in the node's status.
