@@ -212,6 +212,20 @@ func (r *Roster) newExportCoverage(manifest *ExportManifest) *exportCoverage {
 	return coverage
 }
 
+// listLastCommitted returns, by name, the last sequence of each sender's required head, unless its chain may skip links before that.
+// It must precede the first delivery.
+func (c *exportCoverage) listLastCommitted() map[string]uint64 {
+	sequences := map[string]uint64{}
+	for sender, required := range c.required {
+		name := c.roster.Members[sender].Name
+		if required != (Position{}) && !slices.ContainsFunc(c.losses, func(loss Loss) bool { return loss.Sender == name }) &&
+			len(selectInGaps([]SenderRange{{Sender: name, SequenceRange: c.ranges[sender]}}, c.gaps)) == 0 {
+			sequences[name] = required.LastSequence
+		}
+	}
+	return sequences
+}
+
 // needsLink reports whether link lies neither before its sender's range nor after the chain's end, or is a connecting opening entry.
 func (c *exportCoverage) needsLink(link *Link) bool {
 	sender := link.Ready.Sender

@@ -26,6 +26,10 @@ type ExportedBulletin struct {
 	// Release is as in VerifiedProof. It comes from the first certificate of the bulletin's link or a successor
 	// in the same segment, and is nil if there is none, that is a ready certificate, or the epoch is forgeable.
 	Release *Interval
+	// DeliveredBy is zero unless the epoch is forgeable, and a pinned checkpoint proves that an honest member had delivered it by then.
+	DeliveredBy Time
+	// committingEnd is nil, or the end checkpoint of the bulletin's part if that is valid only with an unbroken chain from it to there.
+	committingEnd *Checkpoint
 }
 
 // IsExport reports whether a file that starts with the bytes start is an export, in any format version.
@@ -77,6 +81,7 @@ func (s *epochScope) verifyExport(
 	if s.epochs != nil {
 		verifier.coverage.gaps, verifier.coverage.losses = s.epochs.ListGaps(), s.epochs.ListLosses(r.Epoch)
 	}
+	verifier.lastCommitted = verifier.coverage.listLastCommitted()
 	concurrency := min(runtime.GOMAXPROCS(0)+4, maxPendingSegmentCount)
 	if s.isSerial {
 		concurrency = 1
@@ -147,6 +152,8 @@ type exportVerifier struct {
 	visitLink func(*Roster, *ExportManifest, *Link)
 	// confirmedSequences has the last sequence of each sender's last link with a confirmation certificate.
 	confirmedSequences []uint64
+	// lastCommitted is the result of listLastCommitted.
+	lastCommitted map[string]uint64
 }
 
 // listUnconfirmed returns the sequences that no confirmation certificate, checkpoint or closing covers. closing may be nil.
@@ -216,6 +223,9 @@ func (v *exportVerifier) consumeSegment(segment *exportSegment) error {
 		if bulletin.packedHeaders != nil { // The segment must not keep the map, which is far larger.
 			bulletin = new(*bulletin)
 			bulletin.unpackHeaders()
+		}
+		if bulletin.Sequence <= v.lastCommitted[bulletin.Sender] {
+			bulletin.committingEnd = v.manifest.Period.End
 		}
 		if err := v.visit(bulletin); err != nil {
 			return err

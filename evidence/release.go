@@ -37,17 +37,27 @@ func (r *Roster) computeQuorumLatest(certificate *Certificate, entryIndex int) T
 
 // removeForgeableReleases returns visit, which may be nil, for bulletins without the releases of the epochs that the verifier's file f
 // shows to be forgeable. No digest covers a confirmation, so retired keys can sign another one even for a pinned link.
+// It sets DeliveredBy instead, where f pins the checkpoint that commits to a bulletin.
 func (f *RosterFile) removeForgeableReleases(visit func(*Roster, *ExportedBulletin) error) func(*Roster, *ExportedBulletin) error {
 	if visit == nil {
 		return nil
 	}
 	epoch, isForgeable := uint64(0), false
+	var end *Checkpoint
+	var deliveredBy Time
 	return func(roster *Roster, bulletin *ExportedBulletin) error {
 		if roster.Epoch != epoch {
 			epoch, isForgeable = roster.Epoch, f.IsForgeable(roster.Epoch)
 		}
 		if isForgeable {
-			bulletin.Release = nil
+			if bulletin.committingEnd != nil && bulletin.committingEnd != end {
+				if end, deliveredBy = bulletin.committingEnd, 0; f.FindClosing(epoch).IsPinned(end.ComputeLeaf(), end.PinProof) {
+					deliveredBy = end.Latest
+				}
+			}
+			if bulletin.Release = nil; bulletin.committingEnd != nil {
+				bulletin.DeliveredBy = deliveredBy
+			}
 		}
 		return visit(roster, bulletin)
 	}
@@ -58,7 +68,7 @@ type CutoffVerdict string
 
 // The first three verdicts have latest <= cutoff.
 const (
-	// CutoffBefore has a release time of at most max(cutoff, latest + BlockLifetime).
+	// CutoffBefore has a release time of at most max(cutoff, latest + BlockLifetime), or a DeliveredBy of at most cutoff.
 	CutoffBefore CutoffVerdict = "before"
 	// CutoffLateRelease has a greater release time.
 	CutoffLateRelease CutoffVerdict = "late_release"
@@ -83,4 +93,13 @@ func (r *Roster) CompareWithCutoff(interval Interval, release *Interval, cutoff 
 		return CutoffBefore
 	}
 	return CutoffLateRelease
+}
+
+// CompareWithCutoff is Roster.CompareWithCutoff for b, a bulletin of roster's epoch, and also counts its DeliveredBy.
+func (b *ExportedBulletin) CompareWithCutoff(roster *Roster, cutoff Time) CutoffVerdict {
+	verdict := roster.CompareWithCutoff(b.Interval, b.Release, cutoff)
+	if verdict == CutoffUnprovenRelease && b.DeliveredBy != 0 && b.DeliveredBy <= cutoff {
+		return CutoffBefore
+	}
+	return verdict
 }

@@ -27,7 +27,7 @@ The trace descends from the head, so its time grows with the history. These are 
 By reading, each sender that first appears in a later frame is traced alone, which repeats the read. No stored digest can shorten the trace, since a discarded branch has checkpoints too.
 [Endorsements](bug-F599-first-record-waits-for-the-epoch.md) have since replaced the trace in most epochs.
 
-## Open: F601, a pinned checkpoint proves no later cutoff
+## F601, a pinned checkpoint proves no later cutoff
 
 In a forgeable epoch, a pinned export that ended in 2027 got `unproven_release` for a cutoff in 2030, in both verifiers. The two runs of [K305](bug-K305-release-time.md) differ only for a cutoff
 before the pinned checkpoint that covers the link. For each later cutoff, that checkpoint proves `before`. So a day's hourly archive files would keep their verdicts, except in the cutoff's own file.
@@ -35,4 +35,12 @@ A timestamp token from before the closing tells the runs apart too.
 
 The export was of a group that had grown from 1 member to 4 and retired no key. The rule is sound there, since the one tolerated faulty member can be the old quorum. Only the docs and the report's reason were wrong.
 
-A fix needs a second pass in both verifiers, which report each bulletin before they know that its chain reaches the pinned end. `TestPinnedCheckpointProvesALaterCutoff` is expected to fail.
+**Wrong guess: a fix needs a second pass,** since both verifiers report each bulletin before they know that its chain reaches the pinned end. The manifest already says whether the file is valid without that:
+it is not if the range has the end's last sequence, and no gap or loss lets the chain skip a link. A reported bulletin counts only in a valid file.
+
+**Fix.** Such a bulletin gets the end's `latest` as its delivery bound, and is `before` each cutoff from then on. The bound is no release, which would make it `late_release` for an earlier cutoff.
+`ExportedBulletin.CompareWithCutoff` counts it. `Roster.CompareWithCutoff` cannot, so the marked test now calls the former, and also the second verifier. No format changes.
+
+**What remains.** A part without a checkpoint of its own gets no bound, as the earlier epochs of an export of several. Only its last link shows whether its chain reaches the closing. Export that epoch alone.
+
+**Tests.** `TestPinnedCheckpointProvesALaterCutoff`, `TestPinnedCheckpointProvesNoCutoffOfABulletinOffItsChain`, `TestPinnedCheckpointProvesNoCutoffAcrossALoss`.

@@ -18,7 +18,7 @@ import zlib from "node:zlib";
 
 /** @typedef {"valid" | "invalid" | "unreadable" | "unknown_version" | "other_branch"} Verdict */
 /** @typedef {{earliest: bigint, latest: bigint}} Interval */
-/** @typedef {{record: {sender: string, sequence: number}, interval: Interval, release: Interval | null, roster?: Roster}} Bulletin */
+/** @typedef {{record: {sender: string, sequence: number}, interval: Interval, release: Interval | null, deliveredBy?: bigint, roster?: Roster}} Bulletin */
 /** @typedef {(bulletin: Bulletin) => void} Visitor */
 
 class Rejection extends Error {
@@ -575,6 +575,11 @@ class Chain {
     return this.epochs.some(({ losses }, index) => this.closings[index] &&
       losses.some((loss) => loss.epoch === roster.epochs.length && loss.sender === sender && loss.after_sequence === first - 1 && loss.last_sequence === last));
   }
+  /** @param {Roster} roster @param {string} sender @param {number} first @param {number} last */
+  hasSkippableLinks(roster, sender, first, last) {
+    return intersectRanges(buildRanges(sender, first, last), this.gaps).length > 0 ||
+      this.epochs.some(({ losses }, index) => this.closings[index] && losses.some((loss) => loss.epoch === roster.epochs.length && loss.sender === sender));
+  }
   /** @param {Roster} roster @param {SenderRange[]} ranges of its epoch @returns their parts that the group has not retained */
   selectOutside(roster, ranges) {
     if (!this.isSuperseded) return intersectRanges(ranges, this.gaps);
@@ -1039,6 +1044,8 @@ function verifySegment(roster, reader, { version, withholdsBodies, senders, isAr
   /** @type {Map<Link, Interval | null>} */
   const releases = new Map();
   const isForgeable = chain.isForgeable(roster);
+  const end = checkpoints.at(-1);
+  const pinnedEnd = isForgeable && end?.digests && isPinned(chain, roster, end) ? end : undefined;
   /** @type {Link[][]} each sender's links since its last certificate */
   const pendingLinks = senders.map(() => []);
   const certificates = buildArray(reader.readUint("certificate count", 4, 0, 8192), () => readCertificate(roster, reader));
@@ -1081,7 +1088,11 @@ function verifySegment(roster, reader, { version, withholdsBodies, senders, isAr
       return first <= sequence && sequence <= last ? readBulletin(roster, reader, link, sequence, withholdsBodies) : { leaf: reader.readBytes(32), record: null, interval: null };
     });
     check(computeRoot(bulletins.map(({ leaf }) => leaf)).equals(batch.root), `bulletins of ${roster.names[batch.sender]} from ${batch.firstSequence} are not the signed ones`);
-    bulletins.forEach(({ record, interval }) => record && visit({ record, interval, release: releases.get(link) ?? null, roster }));
+    // The file is valid only if the chain reaches the end's digest, where the range has that sequence.
+    const lastPinned = pinnedEnd?.lengths[batch.sender].lastSequence ?? 0;
+    const isCommitted = batch.lastSequence <= lastPinned && lastPinned <= last && !chain.hasSkippableLinks(roster, roster.names[batch.sender], first, last);
+    const deliveredBy = isCommitted ? pinnedEnd?.latest : undefined;
+    bulletins.forEach(({ record, interval }) => record && visit({ record, interval, release: releases.get(link) ?? null, deliveredBy, roster }));
   }
   reader.requireEnd();
 }
@@ -1198,10 +1209,10 @@ function verifyEpochExport(trusted, frames, version, visit) {
 // ---- Cutoffs ----
 
 /** @param {Roster} trusted @param {Bulletin} bulletin @param {bigint} cutoff */
-export function compareWithCutoff(trusted, { interval, release, roster = trusted }, cutoff) {
+export function compareWithCutoff(trusted, { interval, release, deliveredBy, roster = trusted }, cutoff) {
   if (cutoff < interval.earliest) return "after";
   if (cutoff < interval.latest) return "straddles";
-  if (release === null) return "unproven_release";
+  if (release === null) return deliveredBy !== undefined && deliveredBy <= cutoff ? "before" : "unproven_release";
   return release.latest <= cutoff || release.latest - interval.latest <= roster.blockLifetime ? "before" : "late_release";
 }
 

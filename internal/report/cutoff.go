@@ -38,7 +38,7 @@ func (r *reporter) compareWithCutoff(bulletin *evidence.ExportedBulletin) eviden
 	if r.Cutoff == nil {
 		return ""
 	}
-	return r.roster.CompareWithCutoff(bulletin.Interval, bulletin.Release, *r.Cutoff)
+	return bulletin.CompareWithCutoff(r.roster, *r.Cutoff)
 }
 
 func formatVerdict(verdict evidence.CutoffVerdict) string {
