@@ -25,7 +25,9 @@ Refusing unrequested locks would not do: a liar is asked too.
 
 **Test.** `TestVoterGetsTheProposedChainAfterItHasUsedItsRate`.
 
-## What remains (K317)
+## What remained (K317)
+
+It has [since been fixed](bug-K317-hidden-chains-prolong-a-closing.md).
 
 A ballot still fails if the proposer cannot send the revealed chains to all voters in time, or if they exceed its send queues. By calculation, 1.25 MB for 40 voters is more than the 32 MiB of those, if several chains meet.
 Two directions are untried:

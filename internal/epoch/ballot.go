@@ -59,13 +59,18 @@ func (c *Closer) advanceBallot() {
 	elapsed := now - c.ballot.expiry.Add(-c.Roster.Limits.BlockLifetime)
 	if c.canSign() && elapsed >= interval/8 && !c.ballot.hasRequestedTips {
 		c.ballot.hasRequestedTips = true
-		c.requestMissingTips()
+		if c.cycle.stage == stageMerge {
+			c.requestMissingTips()
+		} else {
+			c.requestRetainedChains()
+		}
 		if c.sendStoredRivals(); c.peers[c.Self].status.Reason == ReasonRecovery {
 			c.prepareRecovery()
 		}
 	}
 	if c.canSign() && elapsed >= interval/4 {
 		c.prepareProposal()
+		c.retainFirstProposal()
 		c.commitProposal()
 	}
 	c.collectDecision()
@@ -78,6 +83,7 @@ func (c *Closer) startBallot(expiry evidence.Time, isInTime bool) {
 		own := &c.senders[sender]
 		own.proposed, own.isRequested, own.proposerInventories = Chain{}, false, nil
 	}
+	c.advanceCycle()
 	c.requestMissingInventories()
 	status := &Status{Ballot: expiry}
 	if isInTime && c.canSign() {

@@ -109,6 +109,7 @@ type Closer struct {
 	lockedBallot evidence.Time
 
 	ballot ballot
+	cycle  cycle
 	// peers is indexed by member, and includes this one.
 	peers []peerState
 	// nextStatusAt is when a member without trusted time, and so without ballots, sends its status.
@@ -132,12 +133,15 @@ type peerState struct {
 	successor evidence.Digest
 	// hasReport is true if the member was sent a report since this member's last status.
 	hasReport bool
-	lockRate  ratelimit.Bucket
+	// hasLockRequest is true if the member was asked for a tip or a retained chain since its last status.
+	// Its next statuses follow the reply on one connection, so a slow link gets no further copy meanwhile.
+	hasLockRequest bool
+	lockRate       ratelimit.Bucket
 }
 
 func (c *Closer) setStatus(member int, status *Status) {
 	peer := &c.peers[member]
-	peer.status, peer.pin, peer.isTicketValid = status, status.Pin, member == c.Self
+	peer.status, peer.pin, peer.isTicketValid, peer.hasLockRequest = status, status.Pin, member == c.Self, false
 	c.recordStatus(member)
 }
 

@@ -27,7 +27,11 @@ type senderLocks struct {
 	sealedHeight uint64
 	// proposed has the head of the ballot's proposal, if Chain has ever lacked it or this member has proposed it. Otherwise it is zero.
 	proposed Chain
-	// isRequested is true once the ballot's proposer has been asked for that.
+	// retained is zero, or has the head of the cycle's retained proposal.
+	retained Chain
+	// replacedCount is how often a rival has outranked Chain.
+	replacedCount int
+	// isRequested is true once the ballot's proposer has been asked for proposed.
 	isRequested bool
 	// suppliedBallots has, by peer, the last ballot in which it got proposed regardless of its rate.
 	suppliedBallots map[int]evidence.Time
@@ -78,11 +82,18 @@ func (c *Closer) describeChains(status *Status) {
 	}
 }
 
-// proposeHeads returns the tips of the merged chains, and keeps those for the voters that lack them.
+// proposeHeads returns the retained heads if this member would prepare them, and otherwise the tips of the merged chains.
+// It keeps their chains for the voters that lack them.
 func (c *Closer) proposeHeads() (heads []evidence.Position) {
+	isRetained := c.canRepeatProposal()
 	for sender := range c.senders {
 		own := &c.senders[sender]
-		own.proposed, heads = own.Chain, append(heads, own.getTip())
+		head := own.getTip()
+		if isRetained {
+			head = c.cycle.heads[sender]
+		}
+		own.proposed, _ = own.findChain(head)
+		heads = append(heads, head)
 	}
 	return heads
 }
@@ -98,14 +109,14 @@ func (c *Closer) requestMissingTips() {
 	isRequested := map[Tip]bool{}
 	for _, member := range c.random.Perm(len(c.peers)) {
 		peer := &c.peers[member]
-		if member == c.Self || peer.status == nil {
+		if member == c.Self || peer.status == nil || peer.hasLockRequest {
 			continue
 		}
 		// A peer's rate may end before the last request.
 		for _, index := range c.random.Perm(len(peer.status.Tips)) {
 			tip := peer.status.Tips[index]
 			if !isRequested[tip] && c.canAttach(peer, tip.Sender) && !c.senders[tip.Sender].hasDigest(tip.Digest) {
-				isRequested[tip] = true
+				isRequested[tip], peer.hasLockRequest = true, true
 				c.sendMessage(member, &LockRequest{Tip: tip})
 			}
 		}
@@ -114,10 +125,16 @@ func (c *Closer) requestMissingTips() {
 
 // supplyLocks gives each voter one copy of each chain that this member has proposed, whatever the voter has requested before.
 func (c *Closer) supplyLocks(member int, request *LockRequest) {
+	// Requests that have waited behind a large message would each get a copy. The status of their ballot precedes them.
+	if status := c.peers[member].status; status != nil && status.Ballot != 0 && c.now.HasTime && status.Ballot < c.now.Time.Earliest {
+		return
+	}
 	own, rate := &c.senders[request.Sender], &c.peers[member].lockRate
 	locks, isFirstCopy := own.Locks, false
 	if own.proposed.hasDigest(request.Digest) {
 		locks, isFirstCopy = own.proposed.Locks, c.ballot.hasProposed && own.suppliedBallots[member] != c.ballot.expiry
+	} else if !own.hasDigest(request.Digest) && own.retained.hasDigest(request.Digest) {
+		locks = own.retained.Locks
 	}
 	if len(locks) == 0 || !isFirstCopy && rate.GetDebt(c.now.Counter) > lockBurst {
 		return
@@ -150,7 +167,14 @@ func (c *Closer) mergeLocks(peer *peerState, reply *LockReply) {
 		own.isForked = true
 		c.chooseBranch(sender, supplied)
 	} else {
-		own.Chain, _ = own.mergeChain(c.Roster, supplied)
+		merged, keptHeight := own.mergeChain(c.Roster, supplied)
+		if keptHeight < own.getTip().Height {
+			own.replacedCount++
+		}
+		own.Chain = merged
+	}
+	if c.cycle.heads != nil && supplied.hasPosition(c.cycle.heads[sender]) {
+		own.retained = supplied
 	}
 	if peer.proposal != nil && peer == c.findProposer() && supplied.hasPosition(peer.proposal.Terms.Heads[sender]) {
 		own.proposed = supplied
@@ -162,7 +186,12 @@ func (s *senderLocks) findChain(head evidence.Position) (found Chain, isFound bo
 	if s.hasPosition(head) {
 		return s.Chain, true
 	}
-	return s.proposed, head.Height > s.Head.Height && s.proposed.hasPosition(s.Head.Position) && s.proposed.hasPosition(head)
+	for _, kept := range []Chain{s.proposed, s.retained} {
+		if head.Height > s.Head.Height && kept.hasPosition(s.Head.Position) && kept.hasPosition(head) {
+			return kept, true
+		}
+	}
+	return Chain{}, false
 }
 
 // isHeadSynced reports whether the engine has stored head, which this member holds. A rejoin of another member then restores it.
@@ -183,7 +212,7 @@ func (c *Closer) acceptsHeads(proposer int, heads []evidence.Position, abandoned
 		}
 		own := &c.senders[sender]
 		held, isHeld := own.findChain(head)
-		isMissing := !isHeld && head.Height > own.Head.Height
+		isMissing := !isHeld && head.Height > own.Head.Height && c.cycle.stage != stageDrain
 		if isMissing && !own.isRequested && proposer != c.Self && c.canAttach(&c.peers[proposer], sender) {
 			own.isRequested = true
 			c.sendMessage(proposer, &LockRequest{Tip: Tip{Sender: sender, Digest: head.Digest}})

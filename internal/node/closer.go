@@ -203,7 +203,7 @@ func (d *closerDriver) handleMessage(peer int, data []byte) error {
 		return err
 	}
 	if reply, isReply := message.(*epoch.LockReply); isReply {
-		// The closer can keep two chains of each sender besides that of the engine.
+		// The closer can keep three chains of each sender besides that of the engine.
 		reply.Locks = d.node.store.GetOffloadPool().OffloadLinks(reply.Locks)
 		if d.node.roster.IsTwoPhase() {
 			d.node.driver.applyInput(func(engine *broadcast.Engine, now broadcast.Now) {

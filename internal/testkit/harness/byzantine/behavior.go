@@ -96,6 +96,7 @@ var behaviors = map[string][]tactic{
 	"false-comparisons": {pushConfirmations, contradictComparisons},
 	"busy-locks":        {revealLocksSlowly},
 	"large-locks":       {revealLargeLocks},
+	"proposer-locks":    {revealLocksToProposers},
 	"false-losses":      {falsifyLosses},
 	"oversized-losses":  {sendOversizedReport},
 	"replay-losses":     {replayLossStatements},

@@ -26,7 +26,7 @@ func TestEachBehaviorIsInMixedOrListedAsOmitted(t *testing.T) {
 	omitted = append(omitted, "false-pongs", "repeat-envelopes", "unconfirmed-links", "late-certificates")
 	omitted = append(omitted, "repeat-echoes", "alternate-stamps", "false-rounds", "replay-entries", "false-latest")
 	omitted = append(omitted, "reject-victims", "serve-witnesses", "starve-victims", "imitate-pauses")
-	omitted = append(omitted, "false-offers", "late-offers", "false-comparisons", "busy-locks", "large-locks")
+	omitted = append(omitted, "false-offers", "late-offers", "false-comparisons", "busy-locks", "large-locks", "proposer-locks")
 	omitted = append(omitted, "few-witnesses", "empty-certificates", "hold-bulk", "fill-blocks")
 	omitted = append(omitted, "false-losses", "oversized-losses", "replay-losses")
 	actual := slices.Sorted(slices.Values(append(omitted, mixedOrder...)))

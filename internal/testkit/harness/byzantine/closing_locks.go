@@ -170,10 +170,7 @@ func (a *ballotAttacker) handleMessage(peer int, message epoch.Message) {
 	large := a.hidden[0][len(a.honest)]
 	switch message := message.(type) {
 	case *epoch.Status:
-		if message.Ticket != nil &&
-			(message.Ballot > a.ballot || message.Ballot == a.ballot && bytes.Compare(message.Ticket.Output[:], a.lowestTicket[:]) < 0) {
-			a.hasSeenProposal = a.hasSeenProposal && message.Ballot == a.ballot
-			a.ballot, a.proposer, a.lowestTicket = message.Ballot, peer, message.Ticket.Output
+		if a.updateProposer(peer, message) {
 			sendToProposer(ticketDelay, large[:len(large)-1])
 		}
 	case *epoch.LockRequest:
@@ -186,4 +183,54 @@ func (a *ballotAttacker) handleMessage(peer int, message epoch.Message) {
 			a.revealShortChains()
 		}
 	}
+}
+
+// revealLocksToProposers shows each honest member at the seal, and then each ballot's proposer, a new large chain.
+func revealLocksToProposers(m *member) {
+	const maxChainCount, bodySize, ticketDelay = 100, 250_000, 10 * time.Millisecond
+	hidden, a := make(chan []evidence.Delivery, maxChainCount), &ballotAttacker{member: m}
+	gatherHiddenChains(m, bodySize, func(stamp stampFunc) {
+		if len(hidden) < maxChainCount {
+			if locks := stamp(chain.MaxBatchCount, 0); locks != nil {
+				hidden <- locks
+			}
+		}
+	})
+	revealLocks := func(peer int) {
+		if len(hidden) > 0 {
+			m.sendLocks(<-hidden, peer)
+		}
+	}
+	revealToProposer := func() {
+		a.mutex.Lock()
+		defer a.mutex.Unlock()
+		revealLocks(a.proposer)
+	}
+	observeClosing(m, func(peer int, message epoch.Message) {
+		a.mutex.Lock()
+		defer a.mutex.Unlock()
+		if !a.hasSeenClosing {
+			a.hasSeenClosing = true
+			for _, member := range m.honest {
+				revealLocks(member)
+			}
+		}
+		if status, isStatus := message.(*epoch.Status); isStatus && slices.Contains(m.honest, peer) {
+			if ballot := a.ballot; a.updateProposer(peer, status) && a.ballot > ballot {
+				time.AfterFunc(ticketDelay, revealToProposer)
+			}
+		}
+	})
+	ignoreClosing(m)
+}
+
+// updateProposer reports whether the status of peer has the lowest ticket of the last ballot so far.
+func (a *ballotAttacker) updateProposer(peer int, status *epoch.Status) bool {
+	if status.Ticket == nil || status.Ballot < a.ballot ||
+		status.Ballot == a.ballot && bytes.Compare(status.Ticket.Output[:], a.lowestTicket[:]) >= 0 {
+		return false
+	}
+	a.hasSeenProposal = a.hasSeenProposal && status.Ballot == a.ballot
+	a.ballot, a.proposer, a.lowestTicket = status.Ballot, peer, status.Ticket.Output
+	return true
 }
