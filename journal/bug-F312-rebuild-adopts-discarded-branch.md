@@ -52,3 +52,6 @@ and proved its stale ancestors with it, which the test showed in one of three ru
 
 If at most `f` peers have the links below the gap, the refusal lasts until the file returns. In one run those links are genuine. In another they are of a discarded branch, and the peers that have them are faulty.
 The node's disk and all replies are equal in both.
+
+An attempt at that refusal (K318) took the link that matches its row if no digest is known. Its marked test passed, and so did `TestDiscardedBranchBelowALinkThatNoPeerHasIsNotServed`, because each branch had one file.
+With two files for each, that test shows a discarded link. The attempt was not kept, and the test has kept the second file.

@@ -63,3 +63,9 @@ A model-run review, which had written none of them, compared the changes to the 
 
 After these changes, 27 runs of 4 nodes passed that drew mostly restores, liars, power losses and archive faults. The last 12 had the final rule for the liars.
 `byzantine-busy-locks.toml` and `byzantine-large-locks.toml` met their `max_stall` in one run each, the latter with 0.9 s.
+
+## An operator for unproven backups
+
+With restores drawn often, 5 of 12 seeds at 4 nodes ended at the documented wait for `restore_trusted`. `wait_for_recovery` now takes that step, within its one timeout, and only for a member that a status names.
+A first version only trusted honest members. Seed 9 then still failed, since the liar alone had the newest backup, so a liar that is named goes into `restore_without`. The five seeds pass, with 11 such steps.
+The harness still has no operator for an archive file of retired keys.

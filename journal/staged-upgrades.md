@@ -33,6 +33,10 @@ No honest operator has to run `apply`, so the liars choose the moment, at any ti
 - The seal needs a statement of every member but those that `f+1` operators have waived. As with `restore_without`, a waived member then counts as faulty, by an honest decision.
 - The upgraded members return to the earlier protocol if the new epoch gets no quorum.
 
+A later attempt kept neither a threshold of `n`, which lets one member stop every upgrade, nor the return. The liars can first deliver a bulletin in the new epoch, with the 31. Take a run in which the 31 have locked it
+and the liars have completed its confirmation for one slow member, and one in which they have not. All others see the same in both, so a return must cover the locks of the new protocol.
+It needs 41 voters that can verify and store those, which are the same 10 further firms. The waivers remain possible. They give each member a veto until `f+1` operators act, and need a new setting and statement.
+
 Statements do not expire. If they did, a liar could show a report to `f` honest nodes just in time, and seal them alone.
 
 ## Measured

@@ -16,8 +16,10 @@ func createRestoredHistory(t *testing.T) (load *workload, fs vfs.FS, staleFiles 
 	common, fs, staleFiles := newWorkload(1), vfs.NewMem(), archiveBackup{}
 	extendHistory := func(load *workload) {
 		store := openRetainingStore(t, fs, testRetention)
-		load.commitWithoutSnapshots(t, store, 8)
-		load.archiveEverything(t, store)
+		for range 2 { // A missing file then leaves links of the same branch below it.
+			load.commitWithoutSnapshots(t, store, 4)
+			load.archiveEverything(t, store)
+		}
 		requireNoError(t, store.Close())
 	}
 	extendHistory(common)
