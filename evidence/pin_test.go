@@ -178,21 +178,26 @@ func TestChainThatEndsBeforeTheEndCheckpointIsNotPinned(t *testing.T) {
 	checkPinned(t, h.epoch.Adopt(h.successor, h.heads, h.now, pins...).File, forged.exportPeriod(nil, end), false)
 }
 
-func TestChainSkipsOpeningEntriesOnlyAtTheirDeclaredLoss(t *testing.T) {
-	t.Parallel()
-	h := newEpochHistory(testroster.NewFirstEpoch(4), make([]evidence.Head, 4))
+// newHistoryWithLostOpening lacks an opening entry of node-0. recoverEpoch pins end, and declares that height of sender lost.
+func newHistoryWithLostOpening() (h epochHistory, end *evidence.Checkpoint, recoverEpoch func(sender string) testroster.Epoch) {
+	h = newEpochHistory(testroster.NewFirstEpoch(4), make([]evidence.Head, 4))
 	after := h.heads[0].Position
 	h.deliverEntries(h.SignOpening(0, 2, h.heads[0]))
 	h.deliveries = h.deliveries[:len(h.deliveries)-1]
 	h.deliverEntries(h.signBatch(0, newTextContent("kept")))
-	end := h.signHeads()
+	end = h.signHeads()
 	pins, proofs := pinLeaves(end.ComputeLeaf())
 	end.PinProof = proofs[0]
-	recoverEpoch := func(sender string) testroster.Epoch {
+	return h, end, func(sender string) testroster.Epoch {
 		loss := evidence.Loss{Epoch: 1, Sender: sender, After: after, LastHeight: after.Height + 1, LastSequence: after.LastSequence}
 		recovered := h.epoch.Recover(evidence.Recovery{SequenceFloor: recoveryFloor, Losses: []evidence.Loss{loss}}, h.heads, h.now)
 		return h.epoch.Adopt(recovered, h.heads, h.now.Add(time.Hour), pins...)
 	}
+}
+
+func TestChainSkipsOpeningEntriesOnlyAtTheirDeclaredLoss(t *testing.T) {
+	t.Parallel()
+	h, end, recoverEpoch := newHistoryWithLostOpening()
 	recovered := recoverEpoch("node-0")
 	export := writeEpochExport([]epochHistory{h, newEpochHistory(recovered, recovered.GetStartHeads())},
 		func(manifests []evidence.ExportManifest) {

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/hillcrest-clearing/quorate/evidence"
-	"github.com/hillcrest-clearing/quorate/internal/testkit/testroster"
 )
 
 // checkCutoffVerdicts requires the expected verdicts on the bulletins of export from both verifiers.
@@ -67,17 +66,8 @@ func TestPinnedCheckpointProvesNoCutoffOfABulletinOffItsChain(t *testing.T) {
 // Leaked keys can sign any link below a loss, since no digest leads across it.
 func TestPinnedCheckpointProvesNoCutoffAcrossALoss(t *testing.T) {
 	t.Parallel()
-	h := newEpochHistory(testroster.NewFirstEpoch(4), make([]evidence.Head, 4))
-	after := h.heads[0].Position
-	h.deliverEntries(h.SignOpening(0, 2, h.heads[0]))
-	h.deliveries = h.deliveries[:len(h.deliveries)-1]
-	h.deliverEntries(h.signBatch(0, newTextContent("kept")))
-	end := h.signHeads()
-	pins, proofs := pinLeaves(end.ComputeLeaf())
-	end.PinProof = proofs[0]
-	loss := evidence.Loss{Epoch: 1, Sender: "node-0", After: after, LastHeight: after.Height + 1, LastSequence: after.LastSequence}
-	recovered := h.epoch.Recover(evidence.Recovery{SequenceFloor: recoveryFloor, Losses: []evidence.Loss{loss}}, h.heads, h.now)
-	recovered = h.epoch.Adopt(recovered, h.heads, h.now.Add(time.Hour), pins...)
+	h, end, recoverEpoch := newHistoryWithLostOpening()
+	recovered := recoverEpoch("node-0")
 	second := newEpochHistory(recovered, recovered.GetStartHeads())
 	export := writeEpochExport([]epochHistory{h, second}, func(manifests []evidence.ExportManifest) {
 		manifests[0].Period, manifests[0].Ranges[0] = &evidence.CheckpointPeriod{End: end}, evidence.SequenceRange{First: 1, Last: 3}
