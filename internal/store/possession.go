@@ -34,7 +34,9 @@ func (s *Store) FindSuppliedLink(sender int, height uint64, deadline time.Time) 
 		if height < skippedHeight {
 			holder = cmp.Or(s.findOlderHolder(sender), s)
 		}
-		if height = holder.listUnsuppliedLinks(sender, height+1); height < head.Height && time.Now().After(deadline) {
+		// Only new damage is progress for the next call. A listed hole of an older store can precede another one.
+		isListed := holder.hasListedDamage(sender, height+1)
+		if height = holder.listUnsuppliedLinks(sender, height+1); !isListed && height < head.Height && time.Now().After(deadline) {
 			if link, err = s.readSuppliedLink(sender, height+1); err != nil {
 				return nil, errSearchTimeout
 			}
@@ -60,12 +62,16 @@ func (s *Store) readSuppliedLink(sender int, height uint64) (*evidence.Link, err
 	return nil, cmp.Or(err, ErrNotFound)
 }
 
-// isHeadUnsupplied reports whether the head of sender is listed as damaged, or declared lost.
-func (s *Store) isHeadUnsupplied(sender int) bool {
-	height := s.GetHead(sender).Height
+// hasListedDamage reports whether the link of sender at height is listed as damaged in s itself, or declared lost.
+func (s *Store) hasListedDamage(sender int, height uint64) bool {
 	s.damage.mutex.Lock()
 	defer s.damage.mutex.Unlock()
 	return s.damage.holes.hasLink(sender, height) || s.getLosses().holes.hasLink(sender, height)
+}
+
+// isHeadUnsupplied reports whether the head of sender is listed as damaged, or declared lost.
+func (s *Store) isHeadUnsupplied(sender int) bool {
+	return s.hasListedDamage(sender, s.GetHead(sender).Height)
 }
 
 // reportUncertifiedHeads lists each head without a certificate as damaged. An adoption leaves one if its last file ends inside a run,
