@@ -45,11 +45,13 @@ func TestEveryDamagedRangeIsListedAsMissing(t *testing.T) {
 	for index := range uint64(rangeCount) {
 		requireValue(damaged.FindSuppliedLink(0, 2*index+1, time.Now().Add(time.Hour)))
 	}
-	if count := len(damaged.ListDamagedLinks(2 * rangeCount)); count != rangeCount {
+	listed, _ := damaged.ListDamagedLinks(2 * rangeCount)
+	if count := len(listed); count != rangeCount {
 		t.Fatalf("the store has %d damaged ranges, expected %d", count, rangeCount)
 	}
 	var violation error
-	if count := len(h.ListMissingLinks()); count < rangeCount {
+	missing, _ := h.ListMissingLinks()
+	if count := len(missing); count < rangeCount {
 		violation = fmt.Errorf("%d ranges are listed as missing, expected %d", count, rangeCount)
 	}
 	knownbug.ExpectFailure(t, "K316", violation)

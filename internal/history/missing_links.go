@@ -11,13 +11,15 @@ const maxDamagedRangeCount = 512
 
 // ListMissingLinks returns, in the order of evidence.CompareLosses, the links that the stores lack and that no recovery has declared
 // lost: those that a start from a checkpoint has skipped, damaged ones, and the last ones of closed epochs.
-func (h *History) ListMissingLinks() []evidence.Loss {
-	var missing, damaged []evidence.Loss
+// isProvisional is that of store.Store.ListDamagedLinks.
+func (h *History) ListMissingLinks() (missing []evidence.Loss, isProvisional bool) {
+	var damaged []evidence.Loss
 	for _, part := range h.ListParts() {
 		missing = slices.Concat(missing, part.Store.ListUnfetchedLinks(), part.listMissingTails())
-		damaged = append(damaged, part.Store.ListDamagedLinks(maxDamagedRangeCount-len(damaged))...)
+		found, hasOmitted := part.Store.ListDamagedLinks(maxDamagedRangeCount - len(damaged))
+		damaged, isProvisional = append(damaged, found...), isProvisional || hasOmitted
 	}
-	return MergeLosses(append(missing, damaged...))
+	return MergeLosses(append(missing, damaged...)), isProvisional
 }
 
 // MergeLosses returns the links of losses in the order of evidence.CompareLosses, in ranges that do not overlap. It modifies losses.

@@ -16,7 +16,7 @@ func TestRecoveryReplacesTheLossThatAnEarlierReleaseRecorded(t *testing.T) {
 	defer h.Close()
 	requireValue(0, os.WriteFile(filepath.Join(directory, lostLinksName), nil, 0o600))
 	requireValue(0, h.AddEpochs(f.epochs[1].File))
-	missing := h.ListMissingLinks()
+	missing, _ := h.ListMissingLinks()
 	if _, err := h.GetRecord(1, 1); !IsLoss(err) || !h.HasClosedEpochs() || len(missing) != 4 {
 		t.Fatalf("the error is %v with the missing links %v, expected a finished epoch and a loss of each member", err, missing)
 	}
@@ -27,7 +27,8 @@ func TestRecoveryReplacesTheLossThatAnEarlierReleaseRecorded(t *testing.T) {
 	}
 	requireValue(h.ListParts()[0].DeliverLinks(f.links[0]))
 	requireValue(h.GetRecord(1, 1))
-	if _, err := h.GetRecord(0, 1); !IsLoss(err) || !h.HasClosedEpochs() || len(h.ListMissingLinks()) > 0 {
-		t.Errorf("the error is %v with the missing links %v, expected a finished epoch and a loss", err, h.ListMissingLinks())
+	missing, _ = h.ListMissingLinks()
+	if _, err := h.GetRecord(0, 1); !IsLoss(err) || !h.HasClosedEpochs() || len(missing) > 0 {
+		t.Errorf("the error is %v with the missing links %v, expected a finished epoch and a loss", err, missing)
 	}
 }

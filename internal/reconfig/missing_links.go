@@ -10,13 +10,14 @@ import (
 )
 
 // ListMissingLinks is epoch.Config.ListMissingLinks. A member stays behind if no backup has the links above its heads.
-// During a rebuild, or if hasUnreadLinks, the list would omit holes, so it has every link instead, and is provisional.
+// During a rebuild, beside an awaited file, or if hasUnreadLinks, the list would omit holes.
+// So it has every link instead, and is provisional.
 func ListMissingLinks(stored *history.History, isBehind, hasUnreadLinks bool) (missing []evidence.Loss, isProvisional bool) {
 	parts := stored.ListParts()
 	isRebuilding := func(part *history.Part) bool { return part.Store.IsRebuilding() }
 	isProvisional = hasUnreadLinks || slices.ContainsFunc(parts, isRebuilding)
-	missing = stored.ListMissingLinks()
-	if isProvisional = isProvisional || slices.ContainsFunc(parts, isRebuilding); isProvisional {
+	missing, hasOmittedHole := stored.ListMissingLinks()
+	if isProvisional = isProvisional || hasOmittedHole || slices.ContainsFunc(parts, isRebuilding); isProvisional {
 		missing = nil
 		for _, part := range parts {
 			missing = appendLinksAbove(missing, part, make([]evidence.Head, part.File.Roster.GetMemberCount()))

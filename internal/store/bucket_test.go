@@ -166,7 +166,7 @@ func (f *bucketFixture) checkEmptyObjectBehindATombstoneIsGivenUp() {
 	empty, err := bucket.Create(path)
 	requireNoError(f.t, errors.Join(err, empty.Close()))
 	_, err = f.store.FindSuppliedLink(sender, 0, time.Now().Add(time.Hour))
-	if missing := f.store.ListDamagedLinks(1); err != nil || len(missing) == 0 {
+	if missing := listDamagedLinks(f.store, 1); err != nil || len(missing) == 0 {
 		f.t.Errorf("the missing links are %+v after the error %v, expected those of the file", missing, err)
 	}
 }

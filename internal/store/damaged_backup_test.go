@@ -111,11 +111,11 @@ func TestRestartForgetsNoDamagedFile(t *testing.T) {
 		_, err := store.FindSuppliedLink(sender, 0, time.Now().Add(time.Hour))
 		requireNoError(t, err)
 	}
-	expected := store.ListDamagedLinks(maxSuspectCount)
+	expected := listDamagedLinks(store, maxSuspectCount)
 	requireNoError(t, store.Close())
 	store = openRetainingStore(t, fs, testRetention)
-	if store.RecheckDamage(t.Context()); len(expected) == 0 || !slices.Equal(store.ListDamagedLinks(maxSuspectCount), expected) {
-		t.Errorf("the missing links are %+v, expected %+v as before the restart", store.ListDamagedLinks(maxSuspectCount), expected)
+	if store.RecheckDamage(t.Context()); len(expected) == 0 || !slices.Equal(listDamagedLinks(store, maxSuspectCount), expected) {
+		t.Errorf("the missing links are %+v, expected %+v as before the restart", listDamagedLinks(store, maxSuspectCount), expected)
 	}
 }
 
@@ -132,7 +132,7 @@ func TestDamageThatNobodyHasReadIsListedAsMissing(t *testing.T) {
 	if store.CheckLinks(t.Context(), func() bool { return false }) || len(store.ListDamage()) > 0 {
 		t.Fatal("the check is complete or has read a link, expected that it ends at once")
 	}
-	if !store.CheckLinks(t.Context(), func() bool { return true }) || len(store.ListDamagedLinks(1)) == 0 {
+	if !store.CheckLinks(t.Context(), func() bool { return true }) || len(listDamagedLinks(store, 1)) == 0 {
 		t.Error("the store lists no missing link, expected height 2")
 	}
 	if _, err := store.NewLinkReader().ReadLink(t.Context(), 0, 2); store.ClassifyRead(err) != ReadWrong {
@@ -149,12 +149,12 @@ func TestDamagedFileThatNobodyHasReadIsListedAsMissing(t *testing.T) {
 	if !store.CheckLinks(t.Context(), func() bool { return true }) {
 		t.Fatal("the check is incomplete, expected that it reads all links")
 	}
-	found := store.ListDamagedLinks(maxSuspectCount)
+	found := listDamagedLinks(store, maxSuspectCount)
 	for sender := range store.GetHeads() {
 		_, err := store.FindSuppliedLink(sender, 0, time.Now().Add(time.Hour))
 		requireNoError(t, err)
 	}
-	if expected := store.ListDamagedLinks(maxSuspectCount); len(expected) == 0 || !slices.Equal(found, expected) {
+	if expected := listDamagedLinks(store, maxSuspectCount); len(expected) == 0 || !slices.Equal(found, expected) {
 		t.Errorf("the missing links are %+v, expected %+v", found, expected)
 	}
 }

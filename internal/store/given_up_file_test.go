@@ -46,7 +46,7 @@ func TestCheckOfLinksIsIncompleteUntilAMissingFileIsGivenUp(t *testing.T) {
 	}
 	(&adoptionFixture{t: t, fs: fs.(*vfs.MemFS)}).giveUpFile(path)
 	waitUntil(t, "a complete check", checkLinks)
-	if len(store.ListDamagedLinks(1)) == 0 {
+	if len(listDamagedLinks(store, 1)) == 0 {
 		t.Error("the store lists no missing link, expected those of the empty file")
 	}
 }

@@ -80,7 +80,7 @@ func TestReadsStopAtAHoleUntilItIsRepaired(t *testing.T) {
 		t.Fatalf("state is %+v with the error %v, expected the lock", state, err)
 	}
 	waitUntil(t, "the hole is listed", func() bool { return !store.GetStats().IsIndexDamaged && len(store.ListDamage()) > 0 })
-	if missing := store.ListDamagedLinks(10); !slices.Equal(missing, []evidence.Loss{buildLoss(links, 10, 20)}) {
+	if missing := listDamagedLinks(store, 10); !slices.Equal(missing, []evidence.Loss{buildLoss(links, 10, 20)}) {
 		t.Errorf("missing links are %+v, expected the heights 11 to 20", missing)
 	}
 	if _, err := readStream(store, StreamOptions{}); !errors.Is(err, ErrDamaged) {
@@ -113,7 +113,7 @@ func TestLostTailIsAHoleUntilItIsRepairedOrDeclared(t *testing.T) {
 			if storedCount == 0 {
 				expected.After = evidence.Position{}
 			}
-			missing := store.ListDamagedLinks(10)
+			missing := listDamagedLinks(store, 10)
 			if !slices.Equal(missing, []evidence.Loss{expected}) || store.GetHead(0).Position != end {
 				t.Fatalf("missing links are %+v below the head %+v, expected %+v", missing, store.GetHead(0), expected)
 			}
@@ -177,7 +177,7 @@ func TestSuppliedLinkIsAboveDamagedOnes(t *testing.T) {
 		next, err = store.FindSuppliedLink(0, 5, time.Now().Add(time.Millisecond))
 		return err == nil
 	})
-	missing := store.ListDamagedLinks(10)
+	missing := listDamagedLinks(store, 10)
 	// The link at height 5 has lost its certificate.
 	if next.Ready.Height != damagedCount+6 || !slices.Equal(missing, []evidence.Loss{buildLoss(links, 4, 5+damagedCount)}) {
 		t.Fatalf("the next height is %d after the missing links %+v, expected %d", next.Ready.Height, missing, damagedCount+6)
@@ -210,7 +210,7 @@ func TestDamagedPeriodFileIsAHoleAndAMissingOneIsNot(t *testing.T) {
 					t.Fatalf("the next link is %+v with the error %v, expected a later one or an error for a missing file", next, err)
 				}
 			}
-			missing := store.ListDamagedLinks(10)
+			missing := listDamagedLinks(store, 10)
 			if isMissing != (len(missing) == 0) {
 				t.Fatalf("missing links are %+v", missing)
 			} else if store.SetLosses(missing); !isMissing {

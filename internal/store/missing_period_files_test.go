@@ -86,7 +86,7 @@ func TestRebuildTracesRemovedLinksBelowADeclaredLoss(t *testing.T) {
 	f, store := giveUpMovedFile(t, func(path string) string { return path })
 	links := f.model.deliveries
 	listAllDamage(t, store, links)
-	losses := store.ListDamagedLinks(1)
+	losses := listDamagedLinks(store, 1)
 	requireNoError(t, store.Close())
 	truncateFiles(t, f.fs, listTestFiles(t, f.fs, rowsPrefix)...)
 	store = openRetainingStore(t, f.fs, testRetention)

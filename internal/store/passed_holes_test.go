@@ -20,14 +20,14 @@ func TestFullDiskMovesTheLinksAboveAnUndeclaredHole(t *testing.T) {
 			defer store.Close()
 			requireNoError(t, f.importArchive(store))
 			waitUntil(t, "the rebuild", func() bool { return !store.IsRebuilding() })
-			missing := store.ListDamagedLinks(maxSuspectCount)
+			missing := listDamagedLinks(store, maxSuspectCount)
 			for range 2 { // The first round cuts the archive.
 				store.ReportWriteFailure(syscall.ENOSPC)
 				requireNoError(t, store.ArchivePeriods(t.Context(), f.now, failFetch))
 				_, err = store.Recover()
 				requireNoError(t, err)
 			}
-			waitUntil(t, "the same missing links", func() bool { return slices.Equal(store.ListDamagedLinks(maxSuspectCount), missing) })
+			waitUntil(t, "the same missing links", func() bool { return slices.Equal(listDamagedLinks(store, maxSuspectCount), missing) })
 			if size := store.GetStats().ArchiveBytes; size > 0 || len(missing) == 0 {
 				t.Fatalf("the data directory has %d bytes of links and %d holes, expected 0 and at least 1", size, len(missing))
 			}

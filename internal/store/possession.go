@@ -10,10 +10,13 @@ import (
 	"time"
 
 	"github.com/hillcrest-clearing/quorate/evidence"
+	"github.com/hillcrest-clearing/quorate/internal/store/periodfile"
 )
 
 // errSearchTimeout reports that FindSuppliedLink has reached its deadline. The next call continues.
 var errSearchTimeout = errors.New("the search for a readable link has not ended")
+
+var errNoHole = errors.New("the first link of the hole is readable, or above the head")
 
 // FindSuppliedLink returns the lowest link of sender above height with which ReadDeliveries starts a reply, or nil if there is none.
 // It lists the damaged links that it passes. It fails at a link that may be intact, such as one on an absent volume.
@@ -108,15 +111,18 @@ func (s *Store) listUnsuppliedLinks(sender int, height uint64) uint64 {
 }
 
 // ListDamagedLinks returns the links of the first maxCount results of ListDamage, with the links below them that have lost their
-// certificate. It omits a hole whose bounds it cannot read.
-func (s *Store) ListDamagedLinks(maxCount int) (missing []evidence.Loss) {
+// certificate. It omits a hole whose bounds it cannot read. isProvisional is true if that ends by itself,
+// or once the operator has restored or given up a period file.
+func (s *Store) ListDamagedLinks(maxCount int) (missing []evidence.Loss, isProvisional bool) {
 	holes := s.ListDamage()
 	for _, hole := range holes[:min(len(holes), maxCount)] {
-		if loss, isKnown := s.describeHole(hole); isKnown {
+		if loss, err := s.describeHole(hole); err == nil {
 			missing = append(missing, loss)
+		} else if errors.Is(err, errSearchTimeout) || errors.Is(err, periodfile.ErrChanging) || errors.Is(err, periodfile.ErrMissing) {
+			isProvisional = true
 		}
 	}
-	return missing
+	return missing, isProvisional
 }
 
 // ListUnsuppliedLinks returns the links of ListDamagedLinks that are not declared lost, by sender and in ascending order.
@@ -124,7 +130,7 @@ func (s *Store) ListDamagedLinks(maxCount int) (missing []evidence.Loss) {
 func (s *Store) ListUnsuppliedLinks() map[int][]Hole {
 	var unsupplied holeSet
 	for _, hole := range s.ListDamage() {
-		if loss, isKnown := s.describeHole(hole); isKnown {
+		if loss, err := s.describeHole(hole); err == nil {
 			if loss.LastHeight == s.GetHead(hole.Sender).Height {
 				loss.LastHeight++
 			}
@@ -146,11 +152,11 @@ func (s *Store) IsRebuilding() bool {
 	return slices.ContainsFunc(append(s.listOlderStores(), s), func(each *Store) bool { return each.damage.isIndexDamaged.Load() })
 }
 
-func (s *Store) describeHole(hole Hole) (_ evidence.Loss, isKnown bool) {
+func (s *Store) describeHole(hole Hole) (evidence.Loss, error) {
 	sender, head := hole.Sender, s.GetHead(hole.Sender)
 	next, err := s.FindSuppliedLink(sender, hole.FirstHeight-1, time.Now())
 	if err != nil || hole.FirstHeight > head.Height || next != nil && next.Ready.Height == hole.FirstHeight {
-		return evidence.Loss{}, false
+		return evidence.Loss{}, cmp.Or(err, errNoHole)
 	}
 	loss := evidence.Loss{
 		Epoch: s.roster.Epoch, Sender: s.roster.Members[sender].Name, LastHeight: head.Height, LastSequence: head.LastSequence,
@@ -162,19 +168,19 @@ func (s *Store) describeHole(hole Hole) (_ evidence.Loss, isKnown bool) {
 		switch previous, err := s.readSuppliedLink(sender, height); {
 		case err == nil:
 			loss.After = previous.GetHead().Position
-			return loss, true
+			return loss, nil
 		case errors.Is(err, s.getAbsenceError()) && height == s.GetSkippedHeight(sender):
 			loss.After.Height = height
 			loss.After.LastSequence, err = readArchive(s, func(a *archive) (uint64, error) {
 				return a.progress.base.getLength(sender).LastSequence, nil
 			})
-			return loss, err == nil
+			return loss, err
 		case s.ClassifyRead(err) != ReadWrong:
-			return evidence.Loss{}, false
+			return evidence.Loss{}, err
 		}
 	}
 	loss.After.LastSequence = s.starts.getSequence(sender)
-	return loss, true
+	return loss, nil
 }
 
 // FindIntactHeads returns, for each sender whose head is damaged, the head of its last link that the store can supply.
@@ -184,9 +190,11 @@ func (s *Store) FindIntactHeads(ctx context.Context) map[int]evidence.Head {
 		if hole.LastHeight != s.GetHead(hole.Sender).Height {
 			continue
 		}
-		if loss, isKnown := s.describeHole(hole); isKnown && loss.After.Height == 0 {
+		if loss, err := s.describeHole(hole); err != nil {
+			continue
+		} else if loss.After.Height == 0 {
 			heads[hole.Sender] = evidence.Head{Position: loss.After}
-		} else if link, err := reader.ReadLink(ctx, hole.Sender, loss.After.Height); isKnown && err == nil {
+		} else if link, err := reader.ReadLink(ctx, hole.Sender, loss.After.Height); err == nil {
 			heads[hole.Sender] = link.GetHead()
 		}
 	}

@@ -40,7 +40,7 @@ func TestIOErrorListsNoLinkAsMissing(t *testing.T) {
 			if link, err := store.FindSuppliedLink(sender, 0, time.Now().Add(time.Hour)); store.ClassifyRead(err) != ReadUnknown {
 				t.Errorf("the lowest link is %v with the error %v, expected an unknown outcome", link, err)
 			}
-			if missing := store.ListDamagedLinks(10); len(missing) > 0 {
+			if missing := listDamagedLinks(store, 10); len(missing) > 0 {
 				t.Errorf("the missing links are %+v, expected none", missing)
 			}
 			isOffline.Store(false)
