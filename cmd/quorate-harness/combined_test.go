@@ -1,15 +1,23 @@
 package main
 
 import (
+	"flag"
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
+	"github.com/hillcrest-clearing/quorate/internal/localcluster"
+	"github.com/hillcrest-clearing/quorate/internal/objectstore"
+	"github.com/hillcrest-clearing/quorate/internal/store/periodfile"
 	"github.com/hillcrest-clearing/quorate/internal/testkit/harness/scenario"
+	"github.com/hillcrest-clearing/quorate/internal/testkit/s3server"
 )
+
+var bucketSeed = flag.Uint64("bucket-seed", 1, "the seed of TestCombinedFaultsKeepThePromisesWithABucket")
 
 // A slow machine gets through fewer episodes in the same duration. Each one still ends with all kinds of complete answers.
 func TestCombinedFaultsKeepThePromises(t *testing.T) {
@@ -29,6 +37,35 @@ func TestCombinedFaultsKeepThePromises(t *testing.T) {
 				}
 			}
 		})
+	}
+}
+
+// A standby would need a prefix of its own, and the faults of an archive are those of a directory.
+// An export makes several requests for each file and sender, so with periods of 1 s it would outlast its timeout.
+func TestCombinedFaultsKeepThePromisesWithABucket(t *testing.T) {
+	t.Parallel()
+	server := s3server.Start(t)
+	bucket, err := objectstore.NewBucket(server.Settings)
+	if err != nil {
+		t.Fatal(err)
+	}
+	runChangedScenario(t, "combined", func(plan *scenario.Scenario) {
+		plan.Seed, plan.Rate, plan.Duration.Duration = *bucketSeed, 20, 40*time.Second
+		plan.Draw = slices.DeleteFunc(plan.Draw, func(name string) bool {
+			return slices.Contains([]string{"retention", "standby", "fail_archive", "unmount_archive"}, name)
+		})
+		plan.Settings = map[string]any{
+			"archive_url": server.Settings.URL, "archive_endpoint": server.Settings.Endpoint,
+			"archive_credentials_file": server.Settings.CredentialsFile, "archive_period": "10s", "local_retention": "1s",
+		}
+		for index := range plan.Nodes {
+			if err := periodfile.MarkRoot(bucket.OpenFS(), server.Settings.GetRoot()+"/"+localcluster.FormatMemberName(index)); err != nil {
+				t.Fatal(err)
+			}
+		}
+	})
+	if keys := server.ListKeys(t, ".export"); len(keys) == 0 {
+		t.Error("the bucket has no archive file, expected some")
 	}
 }
 

@@ -4,6 +4,7 @@ package localcluster
 import (
 	"errors"
 	"fmt"
+	"maps"
 	"net"
 	"path/filepath"
 	"strconv"
@@ -34,7 +35,7 @@ type Options struct {
 	// Hosts is empty for a cluster on loopback. Otherwise it has one host per
 	// node, and each node listens for peers and API requests on all interfaces.
 	Hosts []string
-	// Settings are added to each node's settings file.
+	// Settings are added to each node's settings file. An archive_url gets the member's name as a further segment.
 	Settings map[string]any
 	// MinTime is the time at which the source of Start begins, if that is after the host clock.
 	MinTime time.Time
@@ -175,7 +176,11 @@ func (o Options) writeNode(index int, keys ceremony.Keys) error {
 	settings := fmt.Appendf(nil, configTemplate, FormatMemberName(index),
 		formatAddress(listenHost, peerPort), formatAddress(listenHost, peerPort+1), listenHost != loopbackHost,
 		formatAddress(loopbackHost, o.BasePort), pollInterval, maxRoundAge)
-	added, err := toml.Marshal(o.Settings)
+	ownSettings := maps.Clone(o.Settings)
+	if url, isSet := ownSettings["archive_url"].(string); isSet {
+		ownSettings["archive_url"] = url + "/" + FormatMemberName(index)
+	}
+	added, err := toml.Marshal(ownSettings)
 	if archive, _ := o.Settings["archive_dir"].(string); err == nil && filepath.IsLocal(archive) {
 		err = periodfile.MarkRoot(disk.OS, filepath.Join(directory, archive))
 	}
