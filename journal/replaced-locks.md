@@ -27,4 +27,4 @@ Now all finishers share 31 MB/s, or an eighth of a slow link. `TestMembersStayCu
 
 **Wrong guess.** A finisher serves one sender at a time, but 4 such senders of 13 members and 8 of 25 caused no refusal.
 
-**Not measured.** Large chains at over 25 members, where all voters answer one finisher at once, and on slow links.
+Large chains in larger groups and on slow links were [measured later](bug-F715-locks-replaced-in-turn.md).

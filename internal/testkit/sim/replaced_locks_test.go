@@ -9,6 +9,7 @@ import (
 
 	"github.com/hillcrest-clearing/quorate/evidence"
 	"github.com/hillcrest-clearing/quorate/internal/broadcast"
+	"github.com/hillcrest-clearing/quorate/internal/testkit/knownbug"
 	"github.com/hillcrest-clearing/quorate/internal/testkit/testroster"
 	"github.com/hillcrest-clearing/quorate/internal/wire"
 )
@@ -76,7 +77,10 @@ func (r *lockReplacer) revealChain(receivers ...int) {
 
 // measureReplacedLocks lets senderCount faulty senders leave the relay on one chain each, and replace those of the
 // other members once in each interval. It returns the time for which an honest member is not current.
-func measureReplacedLocks(t *testing.T, memberCount, senderCount, batchCount int, interval time.Duration) (behindTime time.Duration) {
+// From the first replacement on, each uplink takes byteTime for a byte.
+func measureReplacedLocks(
+	t *testing.T, memberCount, senderCount, batchCount int, interval, byteTime time.Duration,
+) (behindTime time.Duration) {
 	t.Helper()
 	settings := buildHealthySettings(memberCount)
 	settings.roster, settings.runsPeerLayer = testroster.NewGroup(memberCount).Roster, true
@@ -104,6 +108,7 @@ func measureReplacedLocks(t *testing.T, memberCount, senderCount, batchCount int
 		}
 		replacer.revealChain(honest[0].member)
 	}
+	s.network.byteTime = byteTime
 	others := slices.DeleteFunc(listMembers(s.roster), func(member int) bool { return member == honest[0].member })
 	for range replacementCount {
 		for _, replacer := range replacers {
@@ -129,9 +134,24 @@ func TestMembersStayCurrentWhileSendersReplaceTheirLocks(t *testing.T) {
 	} {
 		t.Run(fmt.Sprintf("%+v", test), func(t *testing.T) {
 			t.Parallel()
-			if behindTime := measureReplacedLocks(t, test.memberCount, test.senderCount, test.batchCount, test.interval); behindTime > 0 {
+			behindTime := measureReplacedLocks(t, test.memberCount, test.senderCount, test.batchCount, test.interval, 0)
+			if behindTime > 0 {
 				t.Errorf("an honest member is not current for %s, expected 0", behindTime)
 			}
 		})
 	}
+}
+
+// Only the uplinks of the faulty senders matter: they then reach the members in turn, and their votes come late.
+func TestMembersStayCurrentWhileSendersReplaceTheirLocksInTurn(t *testing.T) {
+	t.Parallel()
+	const interval, gigabitByteTime = 200 * time.Millisecond, 8 * time.Nanosecond
+	if behindTime := measureReplacedLocks(t, 13, 4, 3, interval, gigabitByteTime); behindTime > 0 {
+		t.Fatalf("an honest member is not current for %s at 1 Gbit/s, expected 0", behindTime)
+	}
+	var violation error
+	if behindTime := measureReplacedLocks(t, 13, 4, 3, interval, 5*gigabitByteTime); behindTime > 0 {
+		violation = fmt.Errorf("an honest member is not current for %s at 200 Mbit/s, expected 0", behindTime)
+	}
+	knownbug.ExpectFailure(t, "F715", violation)
 }
