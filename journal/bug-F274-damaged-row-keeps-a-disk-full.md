@@ -21,3 +21,13 @@ shows that a file has the delivered link. A complete fix needs a rebuild in memo
 
 **Second fix.** On a full disk, the node derives each damaged row in memory from its record, if the index lists that link at the same ordinal. That excludes a record of a discarded order.
 Writing the row in place was tried first, and needs space on a copy-on-write file system. The test above now passes. A link that has lost its record or index entry too still keeps the disk full.
+
+**Third fix.** If the record is damaged too, the index still names the link's sender and height. When that row blocks the retention, the node fetches the link, requires its digest
+in its own head or next link, and derives the row from it. The link then counts as one whose record alone is damaged, which the copy takes from a peer already.
+Its offset is unknown, so the row has one just after the previous link's. The start of the segment was rejected, since it would prevent each split before that link.
+
+On 4 processes with a full tmpfs, the node had no free byte after 50 s before, and now frees 53 MiB and is ready after 3 s.
+The tests are `TestRetentionFreesAFullDiskWithADamagedRowAndRecordThatAPeerHas` and `TestRetentionTakesNoRowFromAPeersRivalLink`.
+
+**Still open.** No peer has the link, or its index entry or its sender's next link is damaged too, or a rebuild has marked the row as lost before the disk became full.
+The marked test has no peer. It needs the removal of later periods before an earlier one, which the manifest's single count of removed links cannot express.

@@ -30,7 +30,11 @@ func (s *Store) archiveWithoutWriter(ctx context.Context, now evidence.Time, fet
 	for hasAdvanced := s.retention.LocalDuration > 0; hasAdvanced && err == nil; earlierFailure = nil {
 		hasAdvanced, err = s.useCheckpoint(earlierFailure, func(r *archiver) (bool, error) {
 			r.fetch = fetch
-			return r.archiveCheckpoint(ctx, now)
+			hasAdvanced, err := r.archiveCheckpoint(ctx, now)
+			if errors.Is(err, ErrDamaged) && s.damage.isIndexDamaged.Load() && r.deriveRowFromPeer(ctx) {
+				return true, nil
+			}
+			return hasAdvanced, err
 		})
 	}
 	return err

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"context"
 	"fmt"
 	"sync/atomic"
 	"testing"
@@ -25,6 +26,12 @@ type rowDamage struct {
 // It returns the error of the last recovery. The damaged record then becomes readable, and all links must be intact without a peer.
 func archiveWithDamagedRow(t *testing.T, damage rowDamage, oldCount int) (recoveryError error) {
 	t.Helper()
+	return archiveWithPeer(t, damage, oldCount, func([]evidence.Delivery) FetchFunc { return failFetch })
+}
+
+// archiveWithPeer is archiveWithDamagedRow whose retention asks the peer that newPeer returns for the stored links.
+func archiveWithPeer(t *testing.T, damage rowDamage, oldCount int, newPeer func([]evidence.Delivery) FetchFunc) (recoveryError error) {
+	t.Helper()
 	heads := make([]evidence.Head, testGroup.GetMemberCount())
 	links := testGroup.Deliver(heads, startTime, testGroup.SignOpening(0, 1, heads[0]))
 	for len(links) < 60 {
@@ -46,8 +53,10 @@ func archiveWithDamagedRow(t *testing.T, damage rowDamage, oldCount int) (recove
 	requireNoError(t, err)
 	requireNoError(t, store.Close())
 	flipRecordBit := func() {
-		if offset := damaged.offset + framing.HeaderSize; damage.isRecordDamaged {
-			flipBit(t, memory, formatFileName(archivePrefix, uint64(offset/smallTuning.segmentSize)), offset%smallTuning.segmentSize)
+		offset := damaged.offset + framing.HeaderSize
+		name := formatFileName(archivePrefix, uint64(offset/smallTuning.segmentSize))
+		if _, err := memory.Stat(store.directory.getPath(name)); damage.isRecordDamaged && err == nil { // A peer's copy can replace it.
+			flipBit(t, memory, name, offset%smallTuning.segmentSize)
 		}
 	}
 	rebuildIndex := func(store *Store) *Store {
@@ -66,8 +75,9 @@ func archiveWithDamagedRow(t *testing.T, damage rowDamage, oldCount int) (recove
 	retention.LocalDuration = time.Hour
 	store = openRetainingStore(t, fs, retention)
 	now := startTime.Add(time.Hour + time.Duration(oldCount)*time.Second)
+	fetch := newPeer(links)
 	for range 5 {
-		_ = store.ArchivePeriods(t.Context(), now, failFetch) // It reports the damage.
+		_ = store.ArchivePeriods(t.Context(), now, fetch) // It reports the damage.
 		_, recoveryError = store.Recover()
 	}
 	if !damage.isRecordDamaged && recoveryError == nil {
@@ -100,6 +110,41 @@ func TestRetentionFreesAFullDiskWithADamagedRowInItsOldestPeriod(t *testing.T) {
 	requireNoError(t, archiveWithDamagedRow(t, rowDamage{ordinal: 1}, 100))
 }
 
+func TestRetentionFreesAFullDiskWithADamagedRowAndRecordThatAPeerHas(t *testing.T) {
+	t.Parallel()
+	for _, ordinal := range []uint64{0, 1, 4, 40, 51, 59} {
+		for _, oldCount := range []int{40, 100} {
+			t.Run(fmt.Sprintf("ordinal %d, %d old links", ordinal, oldCount), func(t *testing.T) {
+				t.Parallel()
+				damage := rowDamage{ordinal: ordinal, isRecordDamaged: true}
+				requireNoError(t, archiveWithPeer(t, damage, oldCount, func(links []evidence.Delivery) FetchFunc {
+					callCount := 0
+					return func(ctx context.Context, heights []uint64) ([]evidence.Delivery, error) {
+						if callCount++; callCount == 1 { // No peer is connected at the start.
+							return failFetch(ctx, heights)
+						}
+						return links[heights[0]:], nil
+					}
+				}))
+			})
+		}
+	}
+}
+
+func TestRetentionTakesNoRowFromAPeersRivalLink(t *testing.T) {
+	t.Parallel()
+	err := archiveWithPeer(t, rowDamage{ordinal: 1, isRecordDamaged: true}, 100, func(links []evidence.Delivery) FetchFunc {
+		heads := make([]evidence.Head, testGroup.GetMemberCount())
+		heads[0] = links[0].GetHead()
+		rival := testGroup.Deliver(heads, startTime, testGroup.SignBatch(0, heads[0], startTime, evidence.Content{Body: []byte("rival")}))
+		return func(context.Context, []uint64) ([]evidence.Delivery, error) { return rival, nil }
+	})
+	if !isDiskFull(err) {
+		t.Errorf("the recovery has error %v, expected a full disk, since the only copy of the link must stay", err)
+	}
+}
+
+// No peer has the link.
 func TestRetentionFreesAFullDiskWithADamagedRowAndRecordInItsOldestPeriod(t *testing.T) {
 	t.Parallel()
 	knownbug.ExpectFailure(t, "F274", archiveWithDamagedRow(t, rowDamage{ordinal: 1, isRecordDamaged: true}, 100))
