@@ -92,7 +92,7 @@ had not recovered a minute after the load, on 1.4 cores. A comparison on an idle
 **Tests.** `TestLocksFitOneMemoryLimitUntilTheirDelivery`, `TestUnconfirmedLinksOfALargeGroupFitTheMemoryLimit` and `TestMemoryLimitLowersNoHonestThroughput` in `sim`,
 `TestClosingOfFullWindowsTakesLittleMemory` in `history`, and those of `offload`.
 
-**Cost.** The scratch file is one more copy of the excess on disk. The engine writes it under its mutex, so a stalled disk then stalls the engine too. If the write fails, the locks stay in memory.
+**Cost.** The scratch file is one more copy of the excess on disk. The engine writes it under its mutex. If the write fails or [stalls](bug-F756-scratch-write-blocks-on-a-stalled-disk.md), the locks stay in memory.
 A failed read fails the writer, and the recovery reads the lock from the log.
 
 **What remains.**

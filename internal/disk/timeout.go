@@ -18,6 +18,9 @@ type TimeoutFS struct {
 	FS
 	timeout, syncTimeout time.Duration
 
+	// nameMutex is held while a file of CreateUnnamedFile has its name.
+	nameMutex sync.Mutex
+
 	mutex sync.Mutex
 	// syncContext also ends the wait for a Sync.
 	syncContext context.Context //nolint:containedctx // File.Sync has no parameter for it.

@@ -46,10 +46,10 @@ type archive struct {
 	lacksLastFrame bool
 	releases       releaseCache
 	replayed       replayedArchives
-	// loadFailure is nil until a stub could not be appended. The archive then takes no further link, and its writer has failed.
+	// loadFailure is nil until a stub could not be loaded. The archive then lacks committed links, so its reads and its writer fail.
 	loadFailure atomic.Pointer[error]
-	// hasWriter is true once the archive may write its buffer.
-	hasWriter atomic.Bool
+	// writer is nil until the archive may write its buffer.
+	writer atomic.Pointer[writer]
 
 	// mutex guards the fields below. Only loadDelivery does I/O while holding it. progress.base and progress.salts need no lock.
 	mutex    sync.RWMutex
@@ -128,11 +128,10 @@ func (a *archive) loadDelivery(delivery evidence.Delivery) (_ evidence.Delivery,
 		return delivery, !hasFailed
 	}
 	delivery, err := a.pool.LoadLink(delivery)
-	if _, bufferSize := a.records.getSizes(); err == nil && a.hasWriter.Load() && bufferSize >= a.tuning.maxBufferSize/4 {
-		err = a.records.flushBuffer()
-	}
 	if err != nil {
 		a.loadFailure.Store(new(fmt.Errorf("append an offloaded link in %s: %w", a.directory.path, err)))
+	} else if _, bufferSize := a.records.getSizes(); a.writer.Load() != nil && bufferSize >= a.tuning.maxBufferSize/4 {
+		_ = a.writer.Load().performWrite("write archive", a.records.flushBuffer) // The buffer keeps the links, and the next commit fails.
 	}
 	return delivery, err == nil
 }

@@ -11,10 +11,18 @@ import (
 
 // Commit applies writes in order, atomically, with one sync. On success they are
 // durable and visible to all reads. After a failed write it fails until Recover succeeds.
-func (s *Store) Commit(writes []Write) error { return s.CommitAndNotify(writes, s.completeAppend) }
+func (s *Store) Commit(writes []Write) error {
+	if err := s.CommitAndNotify(writes, s.completeAppend); err != nil {
+		return err
+	} else if writer := s.writer.Load(); writer != nil && writer.archive.loadFailure.Load() != nil {
+		return writer.getFailure()
+	}
+	return nil
+}
 
 // CommitAndNotify is Commit that calls onSync directly after a successful sync, and leaves the archive and the indexes to
-// another goroutine, which works during the next commit. Every read that starts from onSync on sees writes. onSync must not commit.
+// another goroutine, which works during the next commit. Every read that starts from onSync on sees writes, or fails.
+// onSync must not commit.
 func (s *Store) CommitAndNotify(writes []Write, onSync func()) error {
 	s.commitMutex.Lock()
 	defer s.commitMutex.Unlock()

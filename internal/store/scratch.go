@@ -1,13 +1,16 @@
 package store
 
 import (
-	"errors"
 	"fmt"
+	"time"
 
 	"github.com/hillcrest-clearing/quorate/internal/disk"
 )
 
 const scratchFileName = "scratch"
+
+// scratchTimeout ends the wait for a write. The engine and the connections write scratch files, and must outlast a stalled disk.
+const scratchTimeout = time.Second
 
 // scratchReserve is the free space that the files of CreateScratchFile leave for the log and the archive.
 const scratchReserve = 1 << 30
@@ -23,16 +26,6 @@ func (s *Store) CreateScratchFile(totalBytes int64) (disk.File, error) {
 	return s.createUnnamedFile()
 }
 
-// createUnnamedFile returns an empty file without a name, so that no backup copies it, and the end of the process frees it.
 func (s *Store) createUnnamedFile() (disk.File, error) {
-	s.scratchNameMutex.Lock()
-	defer s.scratchNameMutex.Unlock()
-	path := s.directory.getPath(scratchFileName)
-	file, err := s.directory.fs.Create(path)
-	if err != nil {
-		return nil, err
-	} else if err := s.directory.fs.Remove(path); err != nil {
-		return nil, errors.Join(err, file.Close())
-	}
-	return file, nil
+	return s.scratchFS.CreateUnnamedFile(s.directory.getPath(scratchFileName))
 }

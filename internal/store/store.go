@@ -125,8 +125,8 @@ type Store struct {
 	// pendingAppend appends the deliveries of the last commit, and of all before it, to archive. It runs once.
 	pendingAppend atomic.Pointer[func()]
 
-	// scratchNameMutex is held while a file has scratchFileName.
-	scratchNameMutex sync.Mutex
+	// scratchFS is the file system of the directory with scratchTimeout.
+	scratchFS *disk.TimeoutFS
 	// backfill belongs to the parent's FetchOlderLinks.
 	backfill backfill
 	suspects suspectLinks
@@ -156,6 +156,7 @@ func openStore(options Options, tuning tuning) (*Store, error) {
 		retention:          retentionState{Retention: options.Retention}, omitsOlderLinks: options.OmitsOlderLinks, parent: options.parent,
 	}}
 	s.prepareWrites, s.pool = options.PrepareWrites, offload.NewPool(s.roster, s.self, s.createUnnamedFile)
+	s.scratchFS = disk.NewTimeoutFS(s.directory.fs, scratchTimeout, scratchTimeout)
 	s.retention.isImportDue.Store(options.IsCopy)
 	s.pendingAppend.Store(new(func() {}))
 	// The directory of a later epoch can wait for a writable disk, since that of epoch 1 has the lock and shows that the path is right.
@@ -176,7 +177,7 @@ func openStore(options Options, tuning tuning) (*Store, error) {
 }
 
 // Recover returns the durable state and enables Commit. Call it after Open and after
-// a failed Commit, whose writes it discards. It fails while the disk is not writable.
+// a failed Commit, whose writes it discards unless they were synced. It fails while the disk is not writable.
 func (s *Store) Recover() (State, error) {
 	s.pauseCommits()
 	defer s.commitMutex.Unlock()
@@ -353,6 +354,8 @@ func readArchive[T any](s *Store, read func(*archive) (T, error)) (result T, err
 	defer s.archiveMutex.RUnlock()
 	if s.isClosed {
 		return result, ErrClosed
+	} else if failure := s.archive.loadFailure.Load(); failure != nil {
+		return result, *failure
 	}
 	return read(s.selectReadableArchive())
 }

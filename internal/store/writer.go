@@ -105,7 +105,7 @@ func startWriter(archive *archive, loaded manifest, start *replayResult) (*write
 	}
 	ctx, cancel := context.WithCancel(context.Background())
 	w.log, w.cancel, w.manifest.hasSyncMark = log, cancel, true
-	archive.hasWriter.Store(true)
+	archive.writer.Store(w)
 	generation := start.Generation // The goroutine must not retain start.Locks.
 	w.background.Go(func() { w.runCheckpoints(ctx, generation) })
 	w.background.Go(func() { w.runCompactions(ctx) })
