@@ -26,3 +26,6 @@ They show the vote that the fork needs, and the check's scripts show the fork. `
 
 **Cost.** A node rejoins, and answers a rejoin, only while it has trusted time. A start within 2 s of a change of month waits up to 1 s longer. A closed epoch of the first release
 that is being fetched lags by one window for each sender.
+
+**On two phases** the first test passed with the wait in trusted time removed (K347): a block is now votable for only three quarters of its lifetime, so the leap second and the fast counters missed it.
+A lock stays confirmable for a whole lifetime. The test now also offers the rejoined member a rival below its forgotten echo, and fails without that wait in both cases.

@@ -18,8 +18,8 @@ type timedGroup struct {
 	elapsed time.Duration
 	// readNow returns the input time of member after elapsed of true time.
 	readNow func(member int, elapsed time.Duration) broadcast.Now
-	// voters are the members that have voted. isHeld reports whether a message must stay in queue.
-	voters []int
+	// votes are those that timedRelay has got. isHeld reports whether a message must stay in queue.
+	votes  []evidence.Vote
 	queue  []routedMessage
 	isHeld func(message routedMessage) bool
 }
@@ -85,7 +85,7 @@ func (g *timedGroup) flushOutput(member int) {
 		if kind := outgoing.Message.GetKind(); kind == wire.KindQuery || kind == wire.KindAnswer {
 			g.queue = append(g.queue, routedMessage{from: member, Outgoing: outgoing})
 		} else if kind == wire.KindVote && outgoing.To == timedRelay {
-			g.voters = append(g.voters, member)
+			g.votes = append(g.votes, outgoing.Message.(*wire.Vote).Vote)
 		}
 	}
 }
@@ -93,14 +93,31 @@ func (g *timedGroup) flushOutput(member int) {
 // offerBlock reports whether member votes on block.
 func (g *timedGroup) offerBlock(member int, block *wire.Block) bool {
 	now := g.readNow(member, g.elapsed)
+	g.votes = nil
 	g.engines[member].Step(now, timedRelay, block)
 	g.flushOutput(member)
-	return slices.Contains(g.voters, member)
+	return len(g.votes) > 0
+}
+
+// offerConfirmation gives member a new opening entry with an echo certificate of round, and reports whether member confirms it.
+func (g *timedGroup) offerConfirmation(t *testing.T, member int, round evidence.Time) bool {
+	t.Helper()
+	link, _ := g.BuildLink(evidence.Head{}, g.SignOpening(timedRelay, 2, evidence.Head{}), round)
+	echoed := wire.NewBlock(g.Roster, timedRelay, round, buildProposal(link))
+	certificate := g.NewCertificate(echoed.Header, g.CertifyDigests(round, echoed.Header.Entries...).Votes)
+	items := wire.Items{Confirmations: []wire.Confirmation{{Sender: timedRelay, Ready: link.Ready.Digest, Round: round}}}
+	block := wire.NewBlock(g.Roster, timedRelay, g.readNow(member, g.elapsed).Time.Earliest, items)
+	block.Locks = []evidence.Delivery{{Link: link, Certificate: certificate}}
+	if !g.offerBlock(member, block) {
+		t.Fatalf("member %d does not vote on the confirmation", member)
+	}
+	return g.votes[0].Accepts(0)
 }
 
 func isNever() bool { return false }
 
 // A vote after the rejoin would complete a certificate of which the wiped member has no lock, and so allow a second one.
+// A lock stays confirmable for longer than a block stays votable, so the wiped member could also contradict its own echo.
 func TestNoPeerVotesOnABlockAfterItsEarlyVoterHasRejoined(t *testing.T) {
 	const votedAt, earlyVoter, lateVoter = 10 * time.Second, 0, 1
 	start := evidence.Time(time.Date(2031, time.July, 1, 0, 0, 0, 0, time.UTC).UnixNano()).Add(-votedAt - 1300*time.Millisecond)
@@ -142,6 +159,9 @@ func TestNoPeerVotesOnABlockAfterItsEarlyVoterHasRejoined(t *testing.T) {
 			}
 			if g.offerBlock(lateVoter, block) {
 				t.Fatalf("a peer votes on the block %s after the forgotten vote", g.elapsed-votedAt)
+			}
+			if g.offerConfirmation(t, earlyVoter, round-1) {
+				t.Fatalf("the early voter confirms a rival of a lower round %s after its forgotten echo", g.elapsed-votedAt)
 			}
 		})
 	}
