@@ -1,12 +1,13 @@
 package node
 
 import (
-	"cmp"
+	"context"
 	"errors"
 	"io/fs"
 
 	"github.com/hillcrest-clearing/quorate/internal/config"
 	"github.com/hillcrest-clearing/quorate/internal/textfile"
+	"github.com/hillcrest-clearing/quorate/internal/wait"
 )
 
 // A restore replaces data_dir, and would undo a later change of members or keys. So a node keeps a copy of the adopted rosters
@@ -23,15 +24,17 @@ func (s *Service) adoptRosterCopy(settings *config.Node) {
 	}
 }
 
-// updateRosterCopy stores the adopted rosters of settings, unless the copy has them, later ones or a later recovery.
-func (s *Service) updateRosterCopy(settings *config.Node) {
-	adopted, path := settings.RosterFile.GetAdopted(), settings.GetRosterCopyPath()
+// updateRosterCopy stores the adopted rosters of node, unless the copy has them. If a restore separates the two, and the copy has
+// the higher floor, either may be undone: time sources can be ahead. The copy then stays until node is live, or ctx ends.
+func (s *Service) updateRosterCopy(ctx context.Context, node *Node) {
+	adopted, path := node.settings.RosterFile.GetAdopted(), node.settings.GetRosterCopyPath()
 	if adopted.Predecessor == nil || path == "" {
 		return
 	}
 	if copied, err := config.ReadSignedRoster(path); err == nil {
-		floorOrder := cmp.Compare(copied.GetSequenceFloor(), adopted.GetSequenceFloor())
-		if cmp.Or(floorOrder, cmp.Compare(copied.Roster.Epoch, adopted.Roster.Epoch)) >= 0 {
+		digest, isLive := adopted.Roster.GetDigest(), func() bool { return node.GetHealth().Live }
+		if copied.FindRoster(digest).GetDigest() == digest ||
+			copied.GetSequenceFloor() > adopted.GetSequenceFloor() && !wait.ForCondition(ctx, storageRetryInterval, isLive) {
 			return
 		}
 	}

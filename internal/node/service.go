@@ -138,7 +138,7 @@ func (s *Service) runEpoch(ctx context.Context, node *Node) (next *config.Node, 
 	closed := s.history.ListParts()
 	tasks.Go(func() { s.closed.deliverStoredLinks(closed[:len(closed)-1]) })
 	tasks.Go(func() { s.exportUnretainedLinks(node.settings) })
-	tasks.Go(func() { s.updateRosterCopy(node.settings) })
+	tasks.Go(func() { s.updateRosterCopy(ctx, node) })
 	tasks.Go(func() { node.publisher.EndPauseWhenReady(ctx) })
 	node.logEpoch()
 	for next == nil && ctx.Err() == nil {
