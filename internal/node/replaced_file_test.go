@@ -1,6 +1,8 @@
 package node
 
 import (
+	"errors"
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -11,12 +13,12 @@ import (
 // The last member starts only after the replacement. Without ROSTERS, only the newest file shows epoch 2.
 func TestRestoredGroupUsesTheReplacementOfADamagedNewestFile(t *testing.T) {
 	t.Parallel()
-	for _, name := range []string{"current epoch", "later epoch"} {
+	for _, name := range []string{"current epoch", "later epoch", "current epoch, empty", "later epoch, empty"} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			c := newCluster(t, 4)
 			archiving, lastSequence := c.hosts[3], uint64(29)
-			if name == "later epoch" {
+			if strings.HasPrefix(name, "later epoch") {
 				c.archiveSecondEpoch(archiving)
 				lastSequence = 4
 			} else {
@@ -25,7 +27,11 @@ func TestRestoredGroupUsesTheReplacementOfADamagedNewestFile(t *testing.T) {
 			}
 			path := slices.Max(listExportFiles(archiving.disk, testArchiveDirectory))
 			c.requireNoError(vfs.Copy(archiving.disk, path, "/intact"))
-			c.damageFileStart(archiving, path)
+			isEmptied := strings.HasSuffix(name, "empty")
+			if c.damageFileStart(archiving, path); isEmptied {
+				emptied, err := archiving.disk.Create(path, vfs.WriteCategoryUnspecified)
+				c.requireNoError(errors.Join(err, emptied.Close()))
+			}
 			epochPath := path[:strings.LastIndex(archiving.disk.PathDir(path), "/")]
 			c.requireNoError(archiving.disk.RemoveAll(epochPath + "/ROSTERS"))
 			for _, host := range c.hosts {
@@ -35,7 +41,12 @@ func TestRestoredGroupUsesTheReplacementOfADamagedNewestFile(t *testing.T) {
 			for _, host := range c.hosts[1:] {
 				c.startNode(host)
 			}
-			c.waitUntil("the wait for member 0", func() bool { return len(archiving.service.GetNode().GetStatus().AwaitedPeers) > 0 })
+			c.waitUntil("the wait for an empty file, or else for member 0", func() bool {
+				if isEmptied {
+					return strings.Contains(fmt.Sprint(archiving.history.GetStats().RetentionError), path+" is incomplete")
+				}
+				return len(archiving.service.GetNode().GetStatus().AwaitedPeers) > 0
+			})
 			c.requireNoError(archiving.disk.Rename("/intact", path))
 			c.waitUntil("the links of the intact file", func() bool { return archiving.history.ListLastSequences()[0] == lastSequence })
 			c.startNode(c.hosts[0])
