@@ -6,7 +6,7 @@
 
 **Fix.** A quorum *endorses* each sender's last link of a frame, for the reader's nonce. It names a link by height and stamp, which each member has in its index, so no signer reads its archive.
 The stamp starts at the round of the link's first echo certificate. No two conflicting links have one of the same round (the model's `EchoUniqueness`), and the rounds after a rollback are later.
-So the pair identifies a link that an honest member has confirmed. That is argued, and not itself modelled. The members of a discarded branch and `f` liars are no quorum.
+So the pair identifies a link that an honest member has confirmed. `TestStampIdentifiesACertifiedLinkAfterAnyRollback` [checks that in the model](bug-F720-endorsed-rival-link.md#the-argument-in-the-model). The members of a discarded branch and `f` liars are no quorum.
 
 The trace still runs beside the request, and the first proof counts. So a group with members of 97a26c95, which ignore the two new messages, works as before.
 

@@ -21,3 +21,17 @@ By reading, the key may also leak only after its replacement. A faulty relay col
 **Cost.** F690 is wider: in most groups, one replaced key, one removed member or a higher `f` returns the earlier epochs to the trace, whose first record waits for a read of the epoch.
 
 **Test.** `TestEndorsementProvesNoLinkIfItsRoundCanHaveTwoEchoCertificates`.
+
+## The argument in the model
+
+A second tester found no further rival. `EchoUniqueness` alone did not carry the argument: it compares the rounds of certificates, not the stamps of links, and its model has at most `f` rollbacks.
+Within that bound no rival is confirmed at all, so an endorsement matters only beyond it.
+
+`TestStampIdentifiesACertifiedLinkAfterAnyRollback` states what is needed: no two conflicting links with any echo certificate have one stamp. Up to `2q-n-1` members are Byzantine, and any number of the others lose their locks, without a rejoin.
+Each voter can then adopt any certificate, also a hidden one, which includes every backup, closing and recovery. It holds for 4 and 5 members, five trees of up to four links, and all stamps of two rounds.
+`TestStampUniquenessNeedsEachPremise` finds F720 with one more key, and a rival without the wait at a start.
+
+These steps are by reading. An opening entry is a link like any other. A closing or a recovery takes no link without a certificate of it or of a descendant. The decoder requires one chain for each sender, also across a hole,
+so the last link proves the others. Each start waits in trusted time, whatever its `data_dir` holds.
+
+**What it assumes.** Over `f` machines that revert to a snapshot of their memory do not start, so only their time keeps them from a round in which they have voted. That is the assumption on common freezes.
