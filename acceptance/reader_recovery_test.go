@@ -53,6 +53,25 @@ func TestRunningReadersCrossARestoreThatUndoesTheAdditionOfAMember(t *testing.T)
 	waitUntil(t, "the follower has next", func() bool { return follower.sendRequest(next.getPath(), "").status == http.StatusOK })
 }
 
+func TestSubscribeRefusesAMisspelledSenderAfterARestore(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 4)
+	published := c.nodes[0].publishBulletin(t, object{"body": "before the restore"}, http.StatusCreated)
+	for _, n := range c.nodes {
+		n.waitForRecords(t, published)
+	}
+	restoreNodes(t, backUpNodes(t, c.nodes...), c.nodes...)
+	startNodes(t, c.nodes...)
+	waitUntilReady(t, c.nodes...)
+	for _, flags := range [][]string{nil, {"--roster", c.rosterPath}} {
+		arguments := c.nodes[0].addConnectionFlags("subscribe", "--count", "1", "--after", "noed-0:1")
+		exitCode, stdout, stderr := captureCommand(t, append(arguments, flags...)...)
+		if exitCode == 0 || stdout != "" || !strings.Contains(stderr, `"noed-0" is in no roster`) {
+			t.Errorf("flags %q: exit code %d and output %q, expected an error for noed-0: %s", flags, exitCode, stdout, stderr)
+		}
+	}
+}
+
 // Of 6 members, the 3 signers of the restored group could be a faulty one and two that are cut off.
 func TestVerifiedFeedEndsAtARollbackThatTooFewKeysProve(t *testing.T) {
 	t.Parallel()

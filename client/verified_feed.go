@@ -200,6 +200,12 @@ func (f *verifiedFeed) checkPosition() error {
 			return newInvalidPositionError("the position has sequence %d of %.64q, but a quorum attests only %d", sequence, sender, last)
 		}
 	}
+	if err := f.file.CheckUnknownSenders(f.records.position.After, sender, func(sender string) bool {
+		_, hasChecksum := f.records.findChecksum(sender)
+		return hasChecksum
+	}); err != nil {
+		return newInvalidPositionError("%v", err)
+	}
 	return nil
 }
 

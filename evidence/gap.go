@@ -2,6 +2,8 @@ package evidence
 
 import (
 	"cmp"
+	"fmt"
+	"maps"
 	"slices"
 )
 
@@ -87,6 +89,35 @@ func (f *RosterFile) ListReaderGaps(namedSenders ...string) []Gap {
 		}
 	}
 	return mergeGaps(gaps)
+}
+
+// CheckUnknownSenders returns an error if after, a reader's last sequences, may have a misspelled name in place of a sender that it omits.
+// A name that no epoch has is either that, or of a member whose addition a recovery has undone. A reader of that member has passed all
+// earlier bulletins, and so names their senders. Only a filter can hide those, and hasChecksum then shows that it has read the member.
+// selectedSender is empty for a reader of all senders.
+func (f *RosterFile) CheckUnknownSenders(after map[string]uint64, selectedSender string, hasChecksum func(sender string) bool) error {
+	_, knownSenders := f.collectGaps()
+	unknownSenders := slices.DeleteFunc(slices.Sorted(maps.Keys(after)), func(sender string) bool {
+		_, isKnown := knownSenders[sender]
+		return isKnown || hasChecksum(sender)
+	})
+	for recovery := f.GetAdopted().FindLastRecovery(); recovery != nil && len(unknownSenders) > 0; {
+		_, usedSequences := recovery.collectGaps()
+		earlierSequences, previousFloor := recovery.listEarlierSequences(), recovery.Predecessor.GetSequenceFloor()
+		for _, omitted := range slices.Sorted(maps.Keys(earlierSequences)) {
+			if earlierSequences[omitted] == 0 || after[omitted] > 0 || selectedSender != "" && selectedSender != omitted {
+				continue
+			}
+			for _, sender := range unknownSenders {
+				if previousFloor < after[sender] && after[sender] <= usedSequences[omitted] {
+					return fmt.Errorf("sender %.64q is in no roster, and the position omits %s: "+
+						"correct the name, or remove it if a restore has undone that member's addition", sender, omitted)
+				}
+			}
+		}
+		recovery = recovery.Predecessor.FindLastRecovery()
+	}
+	return nil
 }
 
 // collectGaps returns the unmerged result of ListGaps, and each sender's last sequence in a closing or a gap.

@@ -40,6 +40,41 @@ func TestPositionMayNameAMemberWhoseAdditionARestoreHasUndone(t *testing.T) {
 	expectEqual(t, "a sequence above the floor is refused", client.HasCode(err, client.CodeInvalidRequest), true)
 }
 
+func TestMisspelledSenderIsRefusedAfterARestore(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t)
+	f.deliverTexts(0, "", "first", "second")
+	first := testroster.Epoch{Group: f.group, File: f.group.NewRosterFile()}
+	f.enterEpoch(first.Recover(evidence.Recovery{SequenceFloor: evidence.ComputeSequenceLimit(startTime)}, f.heads, f.now))
+	f.deliverTexts(1, "", "after the restore")
+	floor, node := f.history.GetLastPart().File.GetSequenceFloor(), f.startServer().client
+	for name, test := range map[string]struct {
+		after     client.Sequences
+		checksums map[string]client.RecordChecksum
+		sender    string
+		isRefused bool
+	}{
+		"misspelled sender":            {after: client.Sequences{"noed-0": 2}, isRefused: true},
+		"misspelled sender at its gap": {after: client.Sequences{"noed-0": floor, "node-1": floor}, isRefused: true},
+		"misspelled selected sender":   {after: client.Sequences{"noed-0": 2}, sender: "node-0", isRefused: true},
+		"undone sender":                {after: client.Sequences{"node-0": 2, "elm": 1}},
+		"undone sender, other filter":  {after: client.Sequences{"elm": 1}, sender: "node-1"},
+		"undone sender with a record": {
+			after: client.Sequences{"elm": 1}, checksums: map[string]client.RecordChecksum{"elm": {Sequence: 1, Checksum: 7}},
+		},
+	} {
+		position := client.Position{After: test.after, Checksums: test.checksums}
+		subscription, err := node.Subscribe(t.Context(), client.SubscribeOptions{Position: position, Sender: test.sender})
+		if err == nil {
+			subscription.Close()
+		}
+		isRefused := client.HasCode(err, client.CodeInvalidRequest) && strings.Contains(err.Error(), "noed-0")
+		if isRefused != test.isRefused || !isRefused && err != nil {
+			t.Errorf("%s: the error is %v, expected a refusal that names the sender: %t", name, err, test.isRefused)
+		}
+	}
+}
+
 // testFollower makes a Server treat its backend as a follower.
 type testFollower struct{ *testBackend }
 

@@ -145,6 +145,11 @@ func (s *Server) openStream(request *http.Request, query *parameters) (*history.
 	if err := s.checkCluster(query); err != nil {
 		return nil, nil, err
 	}
+	if len(undone) > 0 {
+		if err := s.checkUnknownSenders(request, query); err != nil {
+			return nil, nil, newInvalidRequest("parameter after: %v", err)
+		}
+	}
 	var stream *history.Stream
 	text := readStartCursor(request, query)
 	cursor, pending, err := parsePendingCursor(text, len(s.history.ListSenderNames()))
@@ -159,6 +164,14 @@ func (s *Server) openStream(request *http.Request, query *parameters) (*history.
 	}
 	stream.AddUndoneSenders(undone)
 	return stream, pending, nil
+}
+
+// checkUnknownSenders requires that readAfter has succeeded. An invalid client.ChecksumsHeader counts as absent.
+func (s *Server) checkUnknownSenders(request *http.Request, query *parameters) error {
+	after, _ := client.ParseSequences(query.readText("after"))
+	checksums, _ := client.ParseSequences(request.Header.Get(client.ChecksumsHeader))
+	hasChecksum := func(sender string) bool { return checksums[sender] != 0 }
+	return s.history.GetLastPart().File.CheckUnknownSenders(after, query.readText("sender"), hasChecksum)
 }
 
 // forwardRecords copies records until done is closed, or up to a gap. It returns false if
