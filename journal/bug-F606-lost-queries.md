@@ -25,7 +25,7 @@ In simulated time, one that allows 50 a second got 144 in place of 8. Every call
 **Wrong guess.** With the earlier timeout of two round trips for a query on demand, its repetition came too late at 20 ms, and 4 of 8 runs with 10% loss had a backoff.
 
 **Tests.** `TestLostPollDelaysACallNoLongerThanALostQuery` and `TestRandomLossesDelayNoCallBeyondItsTimeout`. `TestQueriesOnDemandBackOffFromASilentRateLimit` allows 60 ms for a call again, in place of 350,
-and `TestSilentSourceDelaysFewCalls` 60 in place of 850. `TestEchoWaitsForASampleFromAfterItsBlock` has its source 5 s ahead again: a block of only fresh links then gets a late echo.
+and `TestSilentSourceDelaysFewCalls` 60 in place of 850. `TestEchoWaitsForASampleFromAfterItsBlock` has its source 5 s ahead again: a block of only fresh links then gets a late echo. [F766](bug-F766-late-echo-after-a-freeze.md) has undone that.
 
 ## The runs that no node can tell apart
 

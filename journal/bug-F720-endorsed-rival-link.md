@@ -28,7 +28,7 @@ A second tester found no further rival. `EchoUniqueness` alone did not carry the
 Within that bound no rival is confirmed at all, so an endorsement matters only beyond it.
 
 `TestStampIdentifiesACertifiedLinkAfterAnyRollback` states what is needed: no two conflicting links with any echo certificate have one stamp. Up to `2q-n-1` members are Byzantine, and any number of the others lose their locks, without a rejoin.
-Each voter can then adopt any certificate, also a hidden one, which includes every backup, closing and recovery. It holds for 4 and 5 members, five trees of up to four links, and all stamps of two rounds.
+Each voter can then adopt any certificate, also a hidden one, which includes every backup, closing and recovery. It holds for 4 and 5 members, five trees of up to four links, and all stamps of two rounds. With `-deep` a third round follows, which took 6 CPU minutes.
 `TestStampUniquenessNeedsEachPremise` finds F720 with one more key, and a rival without the wait at a start.
 
 These steps are by reading. An opening entry is a link like any other. A closing or a recovery takes no link without a certificate of it or of a descendant. The decoder requires one chain for each sender, also across a hole,

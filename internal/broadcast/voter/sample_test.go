@@ -15,7 +15,6 @@ func TestEchoWaitsForASampleFromAfterItsBlock(t *testing.T) {
 		isTimely bool
 	}{
 		"no sample": {-time.Hour, true}, "source within the stamp": {time.Millisecond, true}, "freeze": {time.Second, false},
-		"freeze beyond the expiry": {5 * time.Second, false},
 	} {
 		t.Run(name, func(t *testing.T) {
 			node, root := startNode(t)
@@ -33,7 +32,7 @@ func TestEchoWaitsForASampleFromAfterItsBlock(t *testing.T) {
 			node.voter.Run()
 			vote := node.votes[0].Vote
 			roletest.RequireElements(t, "accepts, isTimely", []bool{vote.Accepts(0), vote.Interval.Latest <= stampEnd}, true, test.isTimely)
-			roletest.RequireEqual(t, "latest", vote.Interval.Latest, min(arrival.Time.Latest.Add(max(test.lead, 0)), block.Header.Expiry-1))
+			roletest.RequireEqual(t, "latest", vote.Interval.Latest, arrival.Time.Latest.Add(max(test.lead, 0)))
 		})
 	}
 }
@@ -52,4 +51,15 @@ func TestConfirmationCoversASampleOrIsWithheld(t *testing.T) {
 			roletest.RequireEqual(t, "latest", cast.Vote.Interval.Latest, sourceLatest)
 		}
 	}
+}
+
+// A late echo would complete the quorum of f+1 timely votes, which are those of faulty members and of one without a sample.
+func TestEchoIsWithheldIfItsSampleIsAfterTheExpiry(t *testing.T) {
+	node, root := startNode(t)
+	node.Member.Now.IsSourceResponsive = true
+	block := node.buildBlock(roletest.Relay, node.buildLink(root))
+	node.voter.HandleBlock(block)
+	node.voter.HandleSample(node.Member.Now.Counter, func(time.Duration) evidence.Time { return block.Header.Expiry })
+	node.voter.Run()
+	roletest.RequireEqual(t, "vote count", len(node.votes), 0)
 }

@@ -178,9 +178,7 @@ func (v *Voter) Run() {
 		switch remaining := time.Duration(pending.dueAt - now.Time.Earliest); {
 		case !pending.isSynced || pending.awaitsSample:
 			return false
-		case !v.CanVote(pending.block.Round):
-		case pending.sourceLatest >= pending.block.Header.Expiry && len(pending.block.Proposed) < len(pending.block.Header.Entries):
-			// No vote can state that sample. Only a fresh link needs timely votes, so only its echo is harmless after the expiry.
+		case !v.CanVote(pending.block.Round) || pending.sourceLatest >= pending.block.Round.Add(v.state.member.Roster.ComputeVotingTime()):
 		case remaining > 0:
 			// The lower bound of trusted time advances more slowly than the counter.
 			v.deadline = min(v.deadline, now.Counter+remaining+remaining/256+time.Microsecond)
@@ -214,7 +212,7 @@ func (v *Voter) castVote(pending *pendingVote) {
 	if len(rivals) > 0 {
 		member.Send(block.Header.Relay, &wire.Supply{Purpose: wire.PurposePush, Locks: rivals})
 	}
-	pending.vote.Interval.Latest = max(pending.vote.Interval.Latest, min(pending.sourceLatest, block.Header.Expiry-1))
+	pending.vote.Interval.Latest = max(pending.vote.Interval.Latest, pending.sourceLatest)
 	member.Roster.SignVote(block.Digest, &pending.vote, member.Signer)
 	v.VoteCount++
 	v.ports.PassVote(block.Header.Relay, &wire.Vote{BlockDigest: block.Digest, Vote: pending.vote})
