@@ -60,8 +60,14 @@ func (m publishingMember) GetState() publish.State {
 		Generation: state.generation, Incarnation: state.incarnation, OwnedIncarnation: driver.ownedIncarnation.Load(),
 		CompleteThrough: evidence.Time(driver.completeThrough.Load()),
 		HasOpened:       state.hasOpened, IsFenced: state.isFenced, HasQuorum: state.hasQuorum,
-		IsSealed: driver.isSealed.Load(), HasStorageFailed: driver.hasStorageFailed.Load(),
+		IsSealed: driver.isSealed.Load(), HasStorageFailed: driver.hasStorageFailed.Load() || m.node.isDiskStalled(),
 	}
+}
+
+// isDiskStalled reports whether a write is pending for so long that a publish should go to another node. A slow disk only delays one.
+func (n *Node) isDiskStalled() bool {
+	startedAt := n.writeWatch.startedAt.Load()
+	return startedAt != nil && n.counter.Read()-*startedAt > 2*n.roster.Limits.BlockLifetime
 }
 
 func (m publishingMember) CanPublish() bool { return m.node.GetHealth().CanPublish }

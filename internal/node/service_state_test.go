@@ -1,6 +1,7 @@
 package node
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"path/filepath"
@@ -8,6 +9,7 @@ import (
 	"time"
 
 	"github.com/hillcrest-clearing/quorate/evidence"
+	"github.com/hillcrest-clearing/quorate/internal/nodeerror"
 	"github.com/hillcrest-clearing/quorate/internal/store"
 	"github.com/hillcrest-clearing/quorate/internal/transport"
 )
@@ -34,6 +36,24 @@ func TestMemberWithStalledDiskDoesNotCountAsServing(t *testing.T) {
 		stalled.isDiskStalled.Store(false)
 	}
 	c.waitForServiceState(stalled, transport.StateServing)
+}
+
+func TestMemberWithStalledDiskRefusesPublishesUntilItsDiskReturns(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 4)
+	stalled := c.hosts[3]
+	defer stalled.isDiskStalled.Store(false)
+	c.publishBulletins(stalled, "before the stall")
+	stalled.isDiskStalled.Store(true)
+	c.waitUntil("that the member refuses a publish", func() bool {
+		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+		defer cancel()
+		_, err := stalled.Publish(ctx, []evidence.Content{{Body: []byte("during the stall")}})
+		return errors.Is(err, nodeerror.ErrStorageUnavailable)
+	})
+	stalled.isDiskStalled.Store(false)
+	c.waitForServiceState(stalled, transport.StateServing)
+	c.publishBulletins(stalled, "after the stall")
 }
 
 func TestDeletedArchiveFileIsFetchedWithoutARestart(t *testing.T) {
