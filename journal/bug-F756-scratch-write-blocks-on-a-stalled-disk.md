@@ -10,10 +10,12 @@ The engine's own offloading, and the transport's [incoming](bug-F132-busy-receiv
 
 **Fix.** All scratch files use `disk.TimeoutFS`. A creation or a write fails after 1 s, later ones fail at once until it returns, and a close waits for nothing. Each caller already handled a failed write.
 
+A replay and a closing's prepared links wait for the end of the stall instead. With the timeout alone they kept all further input in memory.
+
 **Options.** A timeout for reads would fail the writer, or a start, on a disk that is only slow.
 
-**Test.** `TestStalledDiskBlocksNoUserOfAScratchFile` in `store`.
+**Tests.** `TestStalledDiskBlocksNoUserOfAScratchFile` and `TestReplayKeepsItsMemoryLimitDuringAStall` in `store`.
 
-**Cost.** Each write takes a goroutine and a copy. During a stall, locks stay in memory as on a full disk.
+**Cost.** Each write takes a goroutine, and that of a message a copy too. During a stall, locks stay in memory as on a full disk.
 
 **What remains.** A read of pages that have left the page cache still waits for a stalled device. So does the archive's flush within a commit of over 4 MiB of offloaded links, and reads wait for that commit.

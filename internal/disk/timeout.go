@@ -56,6 +56,14 @@ func (f *TimeoutFS) isStalled(kind callKind) bool {
 	return f.abandonedCounts[readCall] > 0 && time.Now().Before(f.readRetryAt) || kind == writeCall && f.abandonedCounts[writeCall] > 0
 }
 
+// WaitForWrites returns once a write can start.
+func (f *TimeoutFS) WaitForWrites() {
+	const pollInterval = 10 * time.Millisecond
+	for f.isStalled(writeCall) {
+		time.Sleep(pollInterval)
+	}
+}
+
 func (f *TimeoutFS) countAbandoned(kind callKind, change int) {
 	const maxDoublingCount = 12
 	f.mutex.Lock()

@@ -1,9 +1,6 @@
 package disk
 
-import (
-	"bytes"
-	"errors"
-)
+import "errors"
 
 // CreateUnnamedFile creates an empty file at path and removes the name, so that no backup copies it, and the end of the process
 // frees it. Its WriteAt has the timeout too. Its ReadAt has none, since the file may have the caller's only copy.
@@ -31,6 +28,7 @@ func (f unnamedFile) ReadAt(destination []byte, offset int64) (int, error) {
 	return f.callIfOpen(func() (int, error) { return f.File.ReadAt(destination, offset) })
 }
 
+// WriteAt makes no copy of data, which must not change after an error.
 func (f unnamedFile) WriteAt(data []byte, offset int64) (int, error) {
-	return f.transferBytes(writeCall, bytes.Clone(data), func(buffer []byte) (int, error) { return f.File.WriteAt(buffer, offset) })
+	return f.transferBytes(writeCall, data, func(buffer []byte) (int, error) { return f.File.WriteAt(buffer, offset) })
 }

@@ -7,7 +7,6 @@ import (
 	"testing"
 
 	"github.com/hillcrest-clearing/quorate/evidence"
-	"github.com/hillcrest-clearing/quorate/internal/offload"
 	"github.com/hillcrest-clearing/quorate/internal/store"
 	"github.com/hillcrest-clearing/quorate/internal/testkit/testheap"
 	"github.com/hillcrest-clearing/quorate/internal/testkit/testroster"
@@ -18,7 +17,7 @@ const windowBatchCount = 7
 func buildBody(sender int) []byte { return bytes.Repeat([]byte{byte(sender)}, evidence.MaxBodySize) }
 
 // offloadWindows returns a window of locks of each sender but the first, and advances heads.
-func offloadWindows(group *testroster.Group, pool *offload.Pool, heads []evidence.Head) (locks []evidence.Delivery) {
+func offloadWindows(group *testroster.Group, target *store.Store, heads []evidence.Head) (locks []evidence.Delivery) {
 	for sender := 1; sender < len(heads); sender++ {
 		for index := range windowBatchCount + 1 {
 			stamp := now + evidence.Time(index)
@@ -30,7 +29,8 @@ func offloadWindows(group *testroster.Group, pool *offload.Pool, heads []evidenc
 			if heads[sender] = lock.GetHead(); index == windowBatchCount && group.IsTwoPhase() {
 				lock.Certificate = group.Certify(stamp, lock.Ready)
 			}
-			locks = append(locks, pool.OffloadLink(lock))
+			target.WaitForScratchWrites()
+			locks = append(locks, target.GetOffloadPool().OffloadLink(lock))
 		}
 	}
 	return locks
@@ -46,7 +46,7 @@ func TestClosingOfFullWindowsTakesLittleMemory(t *testing.T) {
 			opened := requireValue(Open(store.Options{Directory: t.TempDir()}, "node-0", epoch.File))
 			defer opened.Close()
 			part, heads, initialSize := opened.GetLastPart(), epoch.GetStartHeads(), testheap.MeasureSize()
-			locks := offloadWindows(group, part.Store.GetOffloadPool(), heads)
+			locks := offloadWindows(group, part.Store, heads)
 			peakSize := testheap.MeasurePeakSize(func() {
 				adopted := epoch.Adopt(epoch.NewSuccessor(nil, nil), heads, now).File
 				if err := errors.Join(part.StorePreparedLinks(locks), opened.AddEpochs(adopted)); err != nil {

@@ -94,6 +94,7 @@ func (p *Part) collectClosingLinks(stored []evidence.Delivery) (map[evidence.Dig
 		if err != nil && !errors.Is(err, fs.ErrNotExist) && p.logger != nil {
 			p.logger.Error("cannot read the links of a prepared closing: the node fetches them from its peers", "path", path, "error", err)
 		}
+		p.Store.WaitForScratchWrites()
 		collect(p.Store.GetOffloadPool().OffloadLinks(links))
 	}
 	collect(stored)

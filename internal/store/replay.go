@@ -110,6 +110,7 @@ func (r *replay) applyFile(prefix string, domain, generation, endIndex uint64) e
 			if frame.Generation != generation || frame.Index < r.nextIndex || frame.Index >= endIndex {
 				return nil
 			}
+			r.scratchFS.WaitForWrites() // Otherwise all further frames would stay in memory.
 			writes, err := r.decoder.ParseWrites(frame.Writes)
 			if err != nil {
 				return fmt.Errorf("frame %d of %s: %w", frame.Index, name, err)

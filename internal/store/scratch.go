@@ -26,6 +26,9 @@ func (s *Store) CreateScratchFile(totalBytes int64) (disk.File, error) {
 	return s.createUnnamedFile()
 }
 
+// WaitForScratchWrites is for a caller that may block, and would otherwise keep all its input in memory during a stall of the disk.
+func (s *Store) WaitForScratchWrites() { s.scratchFS.WaitForWrites() }
+
 func (s *Store) createUnnamedFile() (disk.File, error) {
 	return s.scratchFS.CreateUnnamedFile(s.directory.getPath(scratchFileName))
 }

@@ -5,7 +5,9 @@ import (
 	"context"
 	"errors"
 	"path/filepath"
+	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -15,6 +17,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/hillcrest-clearing/quorate/evidence"
+	"github.com/hillcrest-clearing/quorate/internal/disk"
 	"github.com/hillcrest-clearing/quorate/internal/offload"
 )
 
@@ -125,10 +128,60 @@ func TestStalledDiskBlocksNoUserOfAScratchFile(t *testing.T) {
 			}
 			endStall()
 			for deadline := time.Now().Add(time.Minute); !offload.HasStub(last); last = pool.OffloadLink(last) {
-				if time.Sleep(time.Millisecond); time.Now().After(deadline) {
+				if store.WaitForScratchWrites(); time.Now().After(deadline) {
 					t.Fatal("the pool offloads nothing after the stall")
 				}
 			}
 		})
+	}
+}
+
+// fixedUsageFS has availableBytes free.
+type fixedUsageFS struct {
+	disk.FS
+	availableBytes uint64
+}
+
+func (f fixedUsageFS) GetUsage(string) (availableBytes, totalBytes uint64, err error) {
+	return f.availableBytes, f.availableBytes, nil
+}
+
+func TestScratchFilesOfMessagesLeaveTheReserveFree(t *testing.T) {
+	t.Parallel()
+	const maxTotalBytes = 8 << 20
+	options := newTestOptions(vfs.NewMem())
+	options.FS = fixedUsageFS{options.FS, scratchReserve + maxTotalBytes}
+	store, err := Open(options)
+	requireNoError(t, err)
+	t.Cleanup(func() { requireNoError(t, store.Close()) })
+	file, err := store.CreateScratchFile(maxTotalBytes)
+	requireNoError(t, err)
+	requireNoError(t, file.Close())
+	if _, err := store.CreateScratchFile(maxTotalBytes + 1); err == nil {
+		t.Error("the store has created a file that takes a part of the reserve")
+	}
+}
+
+// Only one scratch write is slow, so the replay could read on meanwhile.
+func TestReplayKeepsItsMemoryLimitDuringAStall(t *testing.T) {
+	t.Parallel()
+	var stallOnce sync.Once
+	store, isFaulty := openFaultyStore(t, scratchFileName, func(errorfs.Op) error {
+		stallOnce.Do(func() { time.Sleep(3 * scratchTimeout) })
+		return nil
+	})
+	heads := make([]evidence.Head, testGroup.GetMemberCount())
+	locks := testGroup.Deliver(heads, startTime, testGroup.SignOpening(offloadedSender, 1, evidence.Head{}))
+	for range maxReplaySize/len(offloadedBody) + 4 {
+		batch := testGroup.SignBatch(offloadedSender, heads[offloadedSender], startTime, evidence.Content{Body: offloadedBody})
+		locks = append(locks, testGroup.Deliver(heads, startTime, batch)...)
+	}
+	for _, lock := range locks {
+		requireNoError(t, store.Commit([]Write{{Locks: Locks{Certified: []evidence.Delivery{lock}}}}))
+	}
+	isFaulty.Store(true)
+	state, err := store.Recover()
+	if requireNoError(t, err); len(state.Certified) != len(locks) || !slices.ContainsFunc(state.Certified, offload.HasStub) {
+		t.Errorf("the recovery has %d locks, expected %d with a stub among them", len(state.Certified), len(locks))
 	}
 }

@@ -73,6 +73,8 @@ type environment struct {
 	tuning    tuning
 	scheduler *timeslice.Scheduler
 	pool      *offload.Pool
+	// scratchFS is the file system of directory with scratchTimeout.
+	scratchFS *disk.TimeoutFS
 
 	damage             damageTracker
 	damageLogLimit     ratelimit.Limiter
@@ -125,8 +127,6 @@ type Store struct {
 	// pendingAppend appends the deliveries of the last commit, and of all before it, to archive. It runs once.
 	pendingAppend atomic.Pointer[func()]
 
-	// scratchFS is the file system of the directory with scratchTimeout.
-	scratchFS *disk.TimeoutFS
 	// backfill belongs to the parent's FetchOlderLinks.
 	backfill backfill
 	suspects suspectLinks
