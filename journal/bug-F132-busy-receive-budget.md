@@ -35,3 +35,5 @@ and two honest messages arrive, one of them from a peer that counts as slow. Wit
 
 **Cost.** Under that attack a large message waits 50 ms and is copied through the page cache. The liars hold up to 160 MiB of disk at 61 members, 800 MiB at 301 and 5 GiB at 1,000, or twice that with a second process each.
 With less than 1 GiB free, the wait of 12 s is back.
+
+`TestFirstTransfersOfFaultyPeersDelayNoBlockWithoutScratchFiles` is the former marked test, and is expected to fail for that case.

@@ -101,3 +101,6 @@ A failed read fails the writer, and the recovery reads the lock from the log.
   At 301 the deferred messages take 49 MiB. No test fills them all at once. Lower limits would need measurements of honest bulk traffic on idle hosts.
 - A write that delivers all locks indexes them in memory. A crash before its checkpoint, or a hole below it, buffers its payloads too.
 - The headers of a long run of small links are bounded only by 16,384 links for each sender.
+
+**Review of the tests.** A tester found that `TestLocksFitOneMemoryLimitUntilTheirDelivery` wrote 4.7 GiB, and `TestAbandonedLinksShareOneMemoryLimit` 3.1 GiB. Their largest groups now need `-lock-all-senders`,
+and each case writes about 1 GiB. Two tests of the limit now also require that the node keeps every lock. A group of 61 on one core lost its time as release 97a26c95 did, and both published within 5 s of getting their cores back.

@@ -1,6 +1,7 @@
 package voter
 
 import (
+	"math"
 	"slices"
 	"testing"
 	"time"
@@ -128,4 +129,11 @@ func TestUnconfirmedLinksTakeAtMostOneWindowForEachSender(t *testing.T) {
 	node.UseOffloadPool()
 	node.Member.MaxResidentBytes = node.Limits.WindowBytes
 	roletest.RequireEqual(t, "violation", node.holdTwoWindows(), nil)
+	locks, err := node.Member.OffloadPool.LoadLinks(node.state.SnapshotLocks().Certified)
+	roletest.RequireEqual(t, "error of the load", err, nil)
+	size := chain.SumPayloadSizes(chain.UnwrapLinks(locks))
+	roletest.RequireBetween(t, "size of the locks", size, 3*node.Limits.WindowBytes, math.MaxInt64)
+	for _, lock := range locks {
+		roletest.RequireEqual(t, "error of the payload", lock.GetBatch().CheckPayload(), nil)
+	}
 }

@@ -39,7 +39,9 @@ func lockChainsOfALargeGroup(t *testing.T, hasDescendingRounds bool) error {
 		}
 		node.engine.Step(node.readNow(), otherMember, &wire.Supply{Locks: chain[:windowLinkCount-1]})
 		node.commitMessage(otherMember, &wire.Supply{})
-		if size := testheap.MeasureSize() - initialSize; size > maxSize {
+		if count := node.engine.GetStreamStatus(sender).LockCount; count != windowLinkCount-1 {
+			return fmt.Errorf("sender %d has %d locks, expected %d", sender, count, windowLinkCount-1)
+		} else if size := testheap.MeasureSize() - initialSize; size > maxSize {
 			return fmt.Errorf("the node retains %d MiB for %d faulty senders, expected at most %d MiB", size>>20, index+1, maxSize>>20)
 		}
 	}

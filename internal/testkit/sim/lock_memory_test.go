@@ -75,7 +75,11 @@ func (n *storedNode) signAbandonedChain(sender int) (links []*evidence.Link) {
 
 // Each faulty sender has a window of links echoed and certifies none, or locks only a window of payloads.
 func TestAbandonedLinksShareOneMemoryLimit(t *testing.T) {
-	for _, memberCount := range []int{61, 301, 1000} {
+	memberCounts := []int{61, 301}
+	if *locksAllSenders {
+		memberCounts = append(memberCounts, 1000)
+	}
+	for _, memberCount := range memberCounts {
 		t.Run(strconv.Itoa(memberCount), func(t *testing.T) { testAbandonedLinks(t, memberCount) })
 	}
 }

@@ -15,7 +15,7 @@ import (
 	"github.com/hillcrest-clearing/quorate/internal/wire"
 )
 
-var locksAllSenders = flag.Bool("lock-all-senders", false, "TestLocksFitOneMemoryLimitUntilTheirDelivery locks a chain of every sender")
+var locksAllSenders = flag.Bool("lock-all-senders", false, "the tests of lock memory add large groups and all senders, and write gigabytes")
 
 // signLargestChain returns the longest chain of sender, with a window of payloads. Each link has
 // the largest certificates, of which none outranks that of an ancestor.
@@ -55,13 +55,16 @@ func (n *storedNode) listHeightsWithout(sender int) []uint64 {
 
 // A lagging node gets the chains of honest senders as locks too, so every sender counts.
 func TestLocksFitOneMemoryLimitUntilTheirDelivery(t *testing.T) {
-	for _, tested := range []struct {
+	type testCase struct {
 		group       *testroster.Group
 		senderCount int
-	}{
-		{testroster.NewGroup(61), 59}, {testroster.NewThreePhaseGroup(61), 25},
-		{testroster.NewGroup(301), 40}, {testroster.NewGroup(1000), 20},
-	} {
+	}
+	// The chains of these senders exceed the limit of the peak.
+	cases := []testCase{{testroster.NewGroup(61), 38}, {testroster.NewThreePhaseGroup(61), 23}}
+	if *locksAllSenders {
+		cases = append(cases, testCase{group: testroster.NewGroup(301)}, testCase{group: testroster.NewGroup(1000)})
+	}
+	for _, tested := range cases {
 		t.Run(fmt.Sprintf("%d members, two phases %t", tested.group.GetMemberCount(), tested.group.IsTwoPhase()), func(t *testing.T) {
 			node := &storedNode{certificateNode: newCertificateNodeInGroup(t, tested.group)}
 			if *locksAllSenders {
