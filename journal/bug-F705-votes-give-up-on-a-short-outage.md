@@ -24,3 +24,5 @@ Such a run had 12 to 82 stamps that ended about 5 s early.
 
 **Tests.** `TestShortOutageAfterACommonFreezeLeavesNoCallWithoutASample` failed before. No call can both outlast its outage of 95 ms and end within 60 ms, so `TestSilentSourceDelaysFewCalls` and
 `TestQueriesOnDemandBackOffFromASilentRateLimit` have their bounds from before F606's fix again: 850 and 350 ms. `TestRandomLossesDelayNoCallBeyondItsTimeout` keeps its 60 ms.
+
+**Review.** A second tester found the two bounds needed: with 60 ms, the tests fail at waits of 150 and 588 ms. Their file equals that of e9c346de.
