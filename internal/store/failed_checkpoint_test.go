@@ -8,10 +8,12 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/hillcrest-clearing/quorate/evidence"
 	"github.com/hillcrest-clearing/quorate/internal/disk"
 	"github.com/hillcrest-clearing/quorate/internal/testkit/harness/faultnode"
+	"github.com/hillcrest-clearing/quorate/internal/timeslice"
 )
 
 // archiveFaultFS injects faults only into the archive's segments.
@@ -71,6 +73,7 @@ func TestLatestPerKeyFindsEveryKeyIfACheckpointFailsBetweenItsSteps(t *testing.T
 				if err := writer.writeCheckpoint(nil); !errors.Is(err, syscall.EIO) {
 					t.Errorf("the checkpoint has error %v, expected EIO", err)
 				}
+				time.Sleep(2 * timeslice.Duration) // It ends the step, whose further reads would meet the lost pages.
 			}
 			return true
 		}}
