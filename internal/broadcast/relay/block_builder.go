@@ -29,6 +29,7 @@ func newBlockBuilder(relay *Relay) *blockBuilder {
 		chains: map[int][]*evidence.Link{}, isWaiting: map[int]bool{}, hasLinkRequest: map[int]bool{},
 	}
 	builder.draft = draft{remainingBytes: relay.pacer.byteLimit, linkEntry: builder.tryLinkEntry, addStep: builder.addLockItems}
+	builder.reservedBytes = relay.pacer.byteLimit - relay.pacer.getSmallLimit()
 	relay.queue.removeObsoleteEntries(relay.ports.Chains)
 	builder.maxEntryCounts = computeMaxEntryCounts(relay.member)
 	for sender, isFresh := range relay.iterateOpenItems {

@@ -1,6 +1,7 @@
 package relay
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/hillcrest-clearing/quorate/evidence"
@@ -20,6 +21,9 @@ const (
 	bulkClass
 	classCount
 )
+
+// bulkTurnBytes is the size for which a bulk batch costs its sender a further turn. It exceeds that of a busy sender's usual batches.
+const bulkTurnBytes = 80 << 10
 
 // computeMaxEntryCounts bounds the entries of each class that one sender adds in one turn. A link waits
 // for its parent's certificate, so where blocks overlap, a sender gets one turn for all those in flight.
@@ -71,6 +75,8 @@ type draft struct {
 	certificates certificateSet
 	// remainingBytes is the unused part of the limit. The last item of each class may make it negative.
 	remainingBytes int64
+	// reservedBytes is the part of the limit that only bulkClass may use.
+	reservedBytes int64
 	// reservedCount is the number of items that the classes before bulkClass leave to it.
 	reservedCount  int
 	maxEntryCounts [classCount]int
@@ -93,8 +99,9 @@ func (d *draft) fill(source *queue) {
 	// The steps and small batches of a large group can take every item of a block.
 	d.reservedCount = int(min(limit, source.bytes) / chain.BulkBatchSize)
 	d.takeClass(source, stepClass)
-	d.takeShare(source, smallClass, limit)
-	d.reservedCount = 0
+	d.remainingBytes -= d.reservedBytes
+	d.takeShare(source, smallClass, limit-d.reservedBytes)
+	d.remainingBytes, d.reservedCount = d.remainingBytes+d.reservedBytes, 0
 	d.takeShare(source, bulkClass, limit/2)
 	// A child directly follows its parent.
 	slices.SortStableFunc(d.Proposed, func(left, right *evidence.Link) int { return left.Ready.Sender - right.Ready.Sender })
@@ -117,22 +124,45 @@ func (d *draft) takeShare(source *queue, taken class, share int64) {
 	*debt = max(0, -d.remainingBytes)
 }
 
-// takeClass gives each sender one turn until the draft is full, and reports whether it removed an item from source.
+// takeClass gives each sender one turn until the draft is full, and reports whether one has used or skipped its turn.
 // A sender's wait thus depends on the number of other senders, and neither on their queues nor on chance.
 func (d *draft) takeClass(source *queue, taken class) bool {
-	countBefore, first := source.itemCount, source.nextSenders[taken]
+	countBefore, hasSkipped := source.itemCount, false
 	for sender := range source.senders {
 		if queued := &source.senders[sender]; queued.keepsTurn && taken != stepClass && !d.isFull() {
 			d.takeTurn(source, sender, taken)
 		}
 	}
-	for turn := 0; turn < len(source.senders) && !d.isFull(); turn++ {
-		sender, previousCount := (first+turn)%len(source.senders), source.itemCount
-		if d.takeTurn(source, sender, taken); source.itemCount < previousCount {
-			source.nextSenders[taken] = sender + 1
+	turns, shortCount := source.listTurns(taken, d.remainingBytes/2)
+	for turn := 0; turn < len(turns) && !d.isFull(); turn++ {
+		queued, previousCount := &source.senders[turns[turn]], source.itemCount
+		if taken == bulkClass && queued.skippedTurnCount > 0 {
+			queued.skippedTurnCount, hasSkipped = queued.skippedTurnCount-1, true
+		} else if d.takeTurn(source, turns[turn], taken); source.itemCount < previousCount && turn >= shortCount {
+			source.nextSenders[taken] = turns[turn] + 1
 		}
 	}
-	return source.itemCount < countBefore
+	return source.itemCount < countBefore || hasSkipped
+}
+
+// listTurns returns all senders in the order of their turns in a class, which rotates. Small batches start with the shortCount
+// shortest queues that fit shortBytes together, whose senders would otherwise wait for several blocks, and complain.
+// With long cycles they do not, since the slower rotation would make the other senders complain.
+func (q *queue) listTurns(taken class, shortBytes int64) (turns []int, shortCount int) {
+	for turn := range q.senders {
+		turns = append(turns, (q.nextSenders[taken]+turn)%len(q.senders))
+	}
+	hasLongCycles := q.member.SpreadTime > 0 || q.member.CycleTime > q.member.Timing.AnswerWindow/32
+	if taken != smallClass || q.bytes <= shortBytes || hasLongCycles {
+		return turns, 0
+	}
+	short := slices.Clone(turns)
+	slices.SortStableFunc(short, func(left, right int) int { return cmp.Compare(q.senders[left].bytes, q.senders[right].bytes) })
+	for ; shortCount < len(short) && q.senders[short[shortCount]].bytes < min(shortBytes, chain.BulkBatchSize); shortCount++ {
+		shortBytes -= q.senders[short[shortCount]].bytes
+	}
+	short = short[:shortCount]
+	return slices.Concat(short, slices.DeleteFunc(turns, func(sender int) bool { return slices.Contains(short, sender) })), shortCount
 }
 
 // takeTurn moves sender's step, or its next entries if they are of one class. Small batches may follow a large one.
@@ -164,6 +194,9 @@ func (d *draft) takeEntries(source *queue, sender int, taken class) (hasLinked b
 		}
 		if source.removeFirstEntry(sender); len(d.Proposed) > previousCount {
 			d.remainingBytes -= entrySize + chain.GetPayloadSize(entry)
+			if taken == bulkClass && source.member.SpreadTime == 0 {
+				queued.skippedTurnCount = chain.GetPayloadSize(entry) / bulkTurnBytes
+			}
 			queued.keepsTurn = queued.keepsTurn && d.Proposed[previousCount].Ready.Height < queued.keptHeight
 		}
 	}

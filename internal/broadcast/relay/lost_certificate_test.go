@@ -71,3 +71,16 @@ func TestNewRelayRepeatsNoConfirmationOfAnEmptyChain(t *testing.T) {
 	r.StartTerm(true)
 	r.requireNoBlock(time.Second)
 }
+
+func TestRepeatedConfirmationDefersNoLockThatItsSenderSubmits(t *testing.T) {
+	r := newSuccessor(t, 4)
+	items := wire.Items{Confirmations: []wire.Confirmation{{Sender: roletest.Sender, Ready: r.roots[roletest.Sender].Ready.Digest}}}
+	r.ObserveBlock(wire.NewBlock(r.Roster, roletest.Other, r.GetTime(), items), true)
+	r.ledger.StartTerm(roletest.Self)
+	r.StartTerm(true)
+	r.ledger.ReserveStreams(r.takeBlock())
+	locks := r.CertifyChain(r.buildLinks(roletest.Sender, 1)...)
+	locks[0].Certificate.Relay = roletest.Other
+	r.HandleSubmit(roletest.Sender, &wire.Submit{Locks: locks})
+	roletest.RequireEqual(t, "count of locks", len(r.state.GetCertified(roletest.Sender)), 1)
+}

@@ -15,6 +15,9 @@ const (
 	minBlockBytes, initialBlockBytes, maxBlockBytes = 8 << 10, 64 << 10, 512 << 10
 	// A cycle grows with the group, so the last two apply once for each membersPerStep members, up to maxStepCount times.
 	membersPerStep, maxStepCount = 64, 4
+	// After a short term with large blocks, small batches get reducedBytes of a block for reductionTime.
+	// Slow hosts need large blocks, so they get at least one byte for each reducedByteTime of their delay.
+	reducedBytes, reductionTime, reducedByteTime = 160 << 10, 30 * time.Second, 125 * time.Nanosecond
 	// sideRelayTime is how long a member that is not the group's relay counts as relaying after a block.
 	sideRelayTime = 2 * time.Second
 )
@@ -33,10 +36,30 @@ type pacer struct {
 	// diskTime is the longest recent part of it that followed the block's arrival, and that busy processors do not explain.
 	diskTime  time.Duration
 	byteLimit int64
+	// termStartedAt is that of the group's relay. reducedUntil follows the last short term with large blocks.
+	termStartedAt, reducedUntil time.Duration
 	// congestedUntil follows the last block that was slow to reach the voters.
 	congestedUntil time.Duration
 	// sideRelayUntil is indexed by member.
 	sideRelayUntil []time.Duration
+}
+
+// recordChange follows each change of the group's relay. The cycles of full blocks can exceed what the busiest honest members
+// allow, and their complaints suffice with those of the faulty ones. Every successor would fail likewise, and add to the backlog.
+func (p *pacer) recordChange() {
+	member := p.member
+	isShort := member.Now.Counter-p.termStartedAt < member.Timing.AnswerWindow
+	if p.termStartedAt = member.Now.Counter; isShort && member.Load.BlockBytes >= reducedBytes && !member.Roster.IsLargeGroup() {
+		p.reducedUntil = member.Now.Counter + reductionTime
+	}
+}
+
+// getSmallLimit returns the part of byteLimit that small batches may take. Bulk ones would lose most of their throughput with it.
+func (p *pacer) getSmallLimit() int64 {
+	if p.member.Now.Counter >= p.reducedUntil {
+		return p.byteLimit
+	}
+	return min(p.byteLimit, max(reducedBytes, int64(max(p.member.Load.GetHostDelay(), p.diskTime)/reducedByteTime)))
 }
 
 // startTerm sizes the first block by the predecessor's. In a large group, the first blocks are small instead:

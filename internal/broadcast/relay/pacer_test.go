@@ -1,7 +1,9 @@
 package relay
 
 import (
+	"fmt"
 	"testing"
+	"time"
 
 	"github.com/hillcrest-clearing/quorate/internal/broadcast/roletest"
 )
@@ -24,4 +26,30 @@ func TestNewRelayOfALargeGroupStartsWithSmallBlocks(t *testing.T) {
 	r.Member.Load.BlockBytes = maxBlockBytes
 	r.StartTerm(true)
 	roletest.RequireEqual(t, "limit", r.pacer.byteLimit, initialBlockBytes)
+}
+
+func TestShortTermWithLargeBlocksReducesTheLimitOfSmallBatches(t *testing.T) {
+	for _, test := range []struct {
+		termLength, syncTime, age time.Duration
+		blockBytes, expected      int64
+	}{
+		{termLength: time.Second, blockBytes: maxBlockBytes, expected: reducedBytes},
+		{termLength: time.Second, blockBytes: maxBlockBytes, age: reductionTime, expected: maxBlockBytes},
+		{termLength: time.Second, blockBytes: maxBlockBytes, syncTime: 100 * time.Millisecond, expected: maxBlockBytes},
+		{termLength: time.Second, blockBytes: initialBlockBytes, expected: maxBlockBytes},
+		{termLength: time.Minute, blockBytes: maxBlockBytes, expected: maxBlockBytes},
+	} {
+		p := pacer{member: roletest.New(t, 61).Member}
+		p.recordChange()
+		p.member.Now.Counter += test.termLength
+		p.member.Load.BlockBytes, p.member.Load.SyncTime = test.blockBytes, test.syncTime
+		p.recordChange()
+		p.member.Now.Counter += test.age
+		p.startTerm()
+		for range 10 {
+			p.recordQuorumTime(time.Millisecond, time.Millisecond, p.byteLimit)
+		}
+		roletest.RequireEqual(t, fmt.Sprintf("limit for %+v", test), p.getSmallLimit(), test.expected)
+		roletest.RequireEqual(t, "byteLimit", p.byteLimit, maxBlockBytes)
+	}
 }

@@ -55,6 +55,8 @@ type submissions struct {
 	// keepsTurn is true if the sender precedes the others of its class. keptHeight is that of the last link for which it has.
 	keepsTurn  bool
 	keptHeight uint64
+	// skippedTurnCount is the number of turns in bulkClass with which the sender still pays for its last batch there.
+	skippedTurnCount int64
 }
 
 // queue holds the submissions of all senders, and gives each a fair part of every block.

@@ -86,6 +86,7 @@ func New(member *local.Member, ports Ports) *Relay {
 
 // StartTerm follows each change of the group's relay. The senders submit to the new one, and the blocks in flight finish.
 func (r *Relay) StartTerm(isGroupRelay bool) {
+	r.pacer.recordChange()
 	if isGroupRelay && !r.isGroupRelay {
 		r.queue, r.early = r.early, r.queue
 		r.pacer.startTerm()
@@ -117,6 +118,10 @@ func (r *Relay) HandleSubmit(sender int, submit *wire.Submit) {
 		target = &r.early
 	}
 	r.idleUntil = 0
+	if len(submit.Locks) > 0 && r.isGroupRelay && len(r.ports.Chains.GetCertified(sender)) == 0 && !r.hasOpenProposal(sender) {
+		// A repeated confirmation of a delivered link reserves the chain too. It does not fail, so no retry would release that.
+		r.ports.ReleaseStream(sender)
+	}
 	if len(submit.Locks) > 0 && r.ports.AbsorbLinks(submit.Locks) {
 		r.queue.senders[sender].needsLocks, r.queue.senders[sender].stepHeight = r.isGroupRelay, 0
 	}

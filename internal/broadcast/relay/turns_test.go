@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/hillcrest-clearing/quorate/evidence"
+	"github.com/hillcrest-clearing/quorate/internal/broadcast/chain"
 	"github.com/hillcrest-clearing/quorate/internal/broadcast/local"
 	"github.com/hillcrest-clearing/quorate/internal/broadcast/roletest"
 	"github.com/hillcrest-clearing/quorate/internal/wire"
@@ -48,4 +49,34 @@ func TestPredictionOnSlowLinksFollowsTheSize(t *testing.T) {
 	}
 	const expected = (overheadSize + largeSize) * byteTime
 	roletest.RequireBetween(t, "predicted delay", predictor.predictDelay(largeSize), expected*9/10, expected*11/10)
+}
+
+func TestShortQueueWaitsForNoRotation(t *testing.T) {
+	const memberCount = 21
+	r := startRelay(t, memberCount)
+	for sender := 1; sender < memberCount-1; sender++ {
+		r.submit(r.buildBatches(sender, chain.SmallBatchesPerTurn, chain.BulkBatchSize/2)...)
+	}
+	short := r.buildBatches(memberCount-1, 1, 1)[0]
+	r.submit(short)
+	roletest.RequireEqual(t, "presence of the short queue's batch", slices.Contains(listEntries(r.drainBlocks()[0]), short), true)
+}
+
+func TestBulkSenderWaitsForTheBytesOfItsLastBatch(t *testing.T) {
+	const memberCount, smallerCount = 9, 4
+	r := startRelay(t, memberCount)
+	for sender := 2; sender < memberCount; sender++ {
+		r.submit(r.buildBatches(sender, 3, evidence.MaxBodySize)...)
+	}
+	r.submit(r.buildBatches(1, smallerCount, chain.BulkBatchSize)...)
+	counts := make([]int, memberCount)
+	for _, block := range r.drainBlocks() {
+		for _, link := range block.Proposed {
+			counts[link.Ready.Sender]++
+		}
+		if counts[1] < smallerCount {
+			roletest.RequireBetween(t, "most large batches of one sender", slices.Max(counts[2:]), 0, 1)
+		}
+	}
+	roletest.RequireEqual(t, "count of the smaller batches", counts[1], smallerCount)
 }
