@@ -68,4 +68,6 @@ After these changes, 27 runs of 4 nodes passed that drew mostly restores, liars,
 
 With restores drawn often, 5 of 12 seeds at 4 nodes ended at the documented wait for `restore_trusted`. `wait_for_recovery` now takes that step, within its one timeout, and only for a member that a status names.
 A first version only trusted honest members. Seed 9 then still failed, since the liar alone had the newest backup, so a liar that is named goes into `restore_without`. The five seeds pass, with 11 such steps.
+A review found that the step also applied to the written scenarios, which had required a restore without an operator, and to drawn ones that retire no key.
+It now needs `resolve_unproven` on the restore.
 The harness still has no operator for an archive file of retired keys.

@@ -144,7 +144,7 @@ func (r *runner) applyEvent(ctx context.Context, event *scenario.Event) (err err
 		}
 	})
 	if event.Action == scenario.RestoreGroup {
-		if err := r.startGeneration(targets); err != nil {
+		if err := r.startGeneration(targets, event.ResolvesUnproven); err != nil {
 			return err
 		}
 	}

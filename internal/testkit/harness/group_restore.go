@@ -25,6 +25,8 @@ type groupRestores struct {
 	list []history.GroupRestore
 	// isPending is true from a restore until the next wait_for_recovery has ended.
 	isPending bool
+	// resolvesUnproven is that of the last restore's event.
+	resolvesUnproven bool
 	// arguments name the members that the pending restore leaves out or trusts.
 	arguments []string
 	// readers fill records, which maps each restoredDisk to its history.Deliveries.
@@ -56,12 +58,12 @@ func (g *groupRestores) discountBackups(members []int) {
 }
 
 // startGeneration kills all nodes for a restore of targets, which leaves the other members out, and starts every subscription anew.
-func (r *runner) startGeneration(targets []int) error {
+func (r *runner) startGeneration(targets []int, resolvesUnproven bool) error {
 	var (
 		restore   history.GroupRestore
 		observers []*observer.Observer
 	)
-	r.restores.arguments = nil
+	r.restores.arguments, r.restores.resolvesUnproven = nil, resolvesUnproven
 	for _, m := range r.members {
 		if m.isLeftOut = !slices.Contains(targets, m.index); m.isLeftOut {
 			name := localcluster.FormatMemberName(m.index)
@@ -98,6 +100,9 @@ func (r *runner) startGeneration(targets []int) error {
 // resolveUnprovenBackups acts as the operators of a pending restore, until the fault-free members are ready or ctx ends. If a status
 // names the holder of an unproven backup, they restart with an honest one in restore_trusted, and a Byzantine one in restore_without.
 func (r *runner) resolveUnprovenBackups(ctx context.Context) error {
+	if !r.restores.resolvesUnproven {
+		return nil
+	}
 	members := slices.DeleteFunc(slices.Clone(r.members), func(m *member) bool { return m == nil || !m.isFaultFree() })
 	isImpaired := func(m *member) bool { return r.checkImpaired(m.index) }
 	for r.restores.isPending && slices.ContainsFunc(members, isImpaired) && wait.ForDuration(ctx, r.getPollInterval()) {

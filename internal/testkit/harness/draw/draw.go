@@ -98,6 +98,8 @@ func ExpandScenario(plan *scenario.Scenario) error {
 		e.addEvent(length, nil, scenario.Event{Action: scenario.WaitForRecovery})
 		for _, event := range e.events {
 			event.At.Duration += start
+			// Only a change of the roster retires keys.
+			event.ResolvesUnproven = event.Action == scenario.RestoreGroup && plan.HasAction(scenario.ChangeRoster)
 			plan.Events = append(plan.Events, event)
 		}
 		start += length + time.Millisecond

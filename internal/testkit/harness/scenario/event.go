@@ -121,6 +121,8 @@ type Event struct {
 	MarksOrigin bool `toml:"mark_origin,omitempty"`
 	// RestoresArchive makes Restore and RestoreGroup replace archive_dir too.
 	RestoresArchive bool `toml:"restore_archive,omitempty"`
+	// ResolvesUnproven lets WaitForRecovery answer a status that asks for restore_trusted. Otherwise RestoreGroup must end without that.
+	ResolvesUnproven bool `toml:"resolve_unproven,omitempty"`
 	SourceFault
 	RosterChange
 }
