@@ -21,7 +21,10 @@ func checkCutoffVerdicts(
 		return nil
 	}))
 	rosterPath := writeTemporaryFile(t, requireValue(trusted.Encode()))
-	output, _ := runNode(t, "../verifier/verify.mjs", "--cutoff", cutoff.String(), rosterPath, writeTemporaryFile(t, export))
+	output, exitCode := runNode(t, "../verifier/verify.mjs", "--cutoff", cutoff.String(), rosterPath, writeTemporaryFile(t, export))
+	if exitCode != 0 {
+		t.Errorf("the second verifier's exit code is %d, expected 0:\n%s", exitCode, output)
+	}
 	for _, rest := range strings.Split(string(output), `"cutoff":"`)[1:] {
 		verdict, _, _ := strings.Cut(rest, `"`)
 		second = append(second, evidence.CutoffVerdict(verdict))

@@ -52,7 +52,7 @@ func (a hiddenChainAttack) runClosing(t *testing.T, seed, chainCount int) (revea
 			t.Fatal(err)
 		}
 	}
-	for lastBallot, deadline := evidence.Time(0), s.now+10*time.Minute; s.decidedTerms == nil; {
+	for lastBallot, deadline := evidence.Time(0), s.now+2*time.Minute; s.decidedTerms == nil; {
 		if s.runTickWithBandwidth(a.bytesPerSecond, a.isOrdered); s.now > deadline {
 			t.Fatalf("seed %d: no decision after %d chains", seed, revealedCount)
 		}

@@ -224,17 +224,14 @@ func TestMigrationEndsWithoutAFileThatNoPeerHas(t *testing.T) {
 	(&misindexedStore{workload: load}).requireMigration(t, store, failFetch)
 }
 
-// The file with the highest links is lost, so no digest leads from the heads to the stale files below it. It returns after the migration.
+// The files with the highest links are lost, so no digest leads from the heads to the files below them. They return after the migration.
+// The gap starts within the discarded branch, at its first link, or at the first link of the history.
 func TestDiscardedBranchBelowALinkThatNoPeerHasIsNotServed(t *testing.T) {
 	t.Parallel()
-	for _, losesAllFiles := range []bool{false, true} {
+	for _, firstLostIndex := range []int{3, 2, 0} {
 		s := createMisindexedStore(t)
 		s.staleFiles.restoreFiles(t, s.fs)
-		paths := listPeriodFiles(s.fs)
-		if !losesAllFiles {
-			paths = paths[len(paths)-1:]
-		}
-		for _, path := range paths {
+		for _, path := range listPeriodFiles(s.fs)[firstLostIndex:] {
 			requireNoError(t, s.fs.Remove(path))
 		}
 		store := openRetainingStore(t, s.fs, testRetention)
