@@ -81,6 +81,7 @@ const (
 )
 
 // CompareWithCutoff returns the verdict on a bulletin with interval and release, which is as in VerifiedProof.
+// For a bulletin of an export, ExportedBulletin.CompareWithCutoff can prove more.
 func (r *Roster) CompareWithCutoff(interval Interval, release *Interval, cutoff Time) CutoffVerdict {
 	switch {
 	case cutoff < interval.Earliest:

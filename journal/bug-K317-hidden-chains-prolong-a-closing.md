@@ -37,6 +37,17 @@ Their copies filled the connections, on which statuses and time rounds waited be
 **Cost.** A member can hold a third chain of each sender. Once liars have started the cycles, a closing that needs a further lock can wait for up to three quarters of a cycle, 96 s by default.
 So can one whose retained proposal is a liar's. No message changes. Members of the earlier release go on requesting every tip.
 
+**A tester's runs,** with 7 members, two of them `proposer-locks`, at a load average of 190 to 600. No run that closed broke a promise.
+
+| Time from the seal to the adoption | Without cycles | With cycles |
+| --- | --- | --- |
+| Fast links, median and maximum of 10 runs | 2.4 and 3.9 s | 2.5 and 4.9 s |
+| 80 Mbit/s, one run each | 29 s | 13 s, and 30 s with two honest members of the earlier release |
+| 20 Mbit/s, one run each | | 191 s with two honest members of the earlier release, over 200 s with four |
+| Fast links, from the return of the quorum after an outage | 10 s after 36 s, 4 s after 100 s | 12 s after 36 s, 10 s after 70 s, 4 s after 100 s, 30 s after 130 s |
+
+The first row compares the fix with its parent, and the others with the earlier release.
+
 **Limits.** The bound needs links that carry one window of each faulty sender to all voters in 64 s. By calculation, that is about 125 Mbit/s at 61 members and 1.25 MB a chain. Liars can still take a share of an uplink with requests of their own.
 
 **Tests.** `TestClosingEndsBeforeAFaultySenderHasRevealedAllHiddenChains`, which now also has ordered connections, and `TestRetainedProposalExcludesNoLockForLongerThanACycle`.
