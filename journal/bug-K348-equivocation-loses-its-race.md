@@ -10,3 +10,5 @@ One of 12 runs on two cores forked and reported only `order`, `totality`, `durab
 The checker applies `agreement` to records out of order too. The defect has one attempt.
 
 **Tests.** `TestSeededDefectsAreCaught`, and `TestCopiesThatAreStreamedOutOfOrderMustAgree`.
+
+**Measured.** With both changes, 18 of 18 runs reported `agreement`, six at a time on two cores.

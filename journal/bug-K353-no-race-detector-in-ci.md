@@ -9,3 +9,5 @@ The 435 tests of `node` and `api` need 42 minutes of processor time. They took 6
 
 **Left out.** `.ci/run` skips the step below 16 cores, where it would not fit. The group of 101 nodes did not finish its test in 14 minutes with the detector.
 `TestIdleConnectionsLockNobodyOut` passes with it, but takes 2 minutes.
+
+`store` had no race either. Only `TestThreePhaseStore` did not end within 10 minutes.
