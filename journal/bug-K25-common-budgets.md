@@ -104,3 +104,4 @@ A failed read fails the writer, and the recovery reads the lock from the log.
 
 **Review of the tests.** A tester found that `TestLocksFitOneMemoryLimitUntilTheirDelivery` wrote 4.7 GiB, and `TestAbandonedLinksShareOneMemoryLimit` 3.1 GiB. Their largest groups now need `-lock-all-senders`,
 and each case writes about 1 GiB. Two tests of the limit now also require that the node keeps every lock. A group of 61 on one core lost its time as release 97a26c95 did, and both published within 5 s of getting their cores back.
+With 8.3 cores, `byzantine-abandon-locks.toml` then passed once at 61 members and 300 bulletins/s: every publish got 201, and no node exceeded 182 MiB.
