@@ -1,5 +1,7 @@
 # Open bugs of followers, tokens and tools
 
+This is the state when they were found. Most are fixed since: `git grep -w LABEL journal` finds the fix, and docs/known-issues.md has what remains.
+
 A model-run check found these, and no fix was attempted yet. Each test is marked as expected to fail, and shows the first case of its row. The other cases have no test.
 
 | | How it shows | Cause | Direction | Test |

@@ -1,5 +1,7 @@
 # Open bugs of restores, limits and speed
 
+This is the state when they were found. Most are fixed since: `git grep -w LABEL journal` finds the fix, and docs/known-issues.md has what remains.
+
 Model-run checks and measurements found these on real processes. No fix was tried in the product. Each test shows one case of its row, and is expected to fail.
 
 | | How it shows | Cause | Direction | Test |
