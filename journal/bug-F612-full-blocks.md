@@ -72,3 +72,8 @@ With bulk batches they got the same or more in four runs.
 
 **Tests.** `TestValidBatchesOfFaultySendersCauseNoRefusal`, whose case of the greatest bodies is marked, `TestShortTermWithLargeBlocksReducesTheLimitOfSmallBatches`,
 `TestShortQueueWaitsForNoRotation` and `TestBulkSenderWaitsForTheBytesOfItsLastBatch`. `TestValidBatchesOfFaultySendersAtMostDoubleTheLatency` is marked.
+
+## The partial fix on real nodes
+
+On an idle machine with 32 cores, `fill-blocks` ran for 20 s at 61 members and 3,000 bulletins/s, in turn with the parent commit. The parent refused 39, 17 and 9% of the publishes, and the fix 12, 4 and 18%.
+Those ranges overlap, so three runs show no gain. `large-bodies` kept its p99 of 91 to 107 ms, and `batch` delivered 179,000 to 204,000 bulletins in 6 s before, and 207,000 to 210,000 after.

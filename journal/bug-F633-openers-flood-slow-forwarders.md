@@ -38,3 +38,11 @@ The sum grows with `n` to the power 2.5, so larger groups probably need faster l
 
 **Tests.** `TestFloodOfFaultyOpenersInterruptsTimeOnce`, `TestCopiesForFaultyOpenersFitASlowUplink`, and
 `TestFloodAtAllForwardersCausesNoFurtherLapse`, whose case of 10 Mbit/s is marked.
+
+## Leads of a later check
+
+A model-run tester found no fault on real groups of up to 25 members, also mixed with the fourth release. These are unproven:
+
+- With 61 simulated members on overloaded links of 25 Mbit/s, one outage, and then 20 members cut off, 1 of 17 seeds delivered almost nothing for 40 s. It did not without the limits, which refused only 27 of 16,000 forwardings.
+- In one seed at 151 members, fresh rounds took 190 to 384 ms after an outage, and 162 ms before it.
+- No test notices if certificates leave the relay's block budget.

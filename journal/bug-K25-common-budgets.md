@@ -87,7 +87,8 @@ The simulator does not price the copies. Two in seven of its schedules now run w
 
 Real nodes ran `byzantine-abandon-locks.toml` at 300 bulletins/s, on 32 cores with a load average of 80 to 360. No node exceeded 181 MiB, before or after. At 25 members both builds passed.
 At 61 the earlier build passed one run of three, with 7.3 cores, and this one none of five, with 2.9 to 5.9 cores: they refused publishes. Run side by side, both failed alike, except that only this build
-had not recovered a minute after the load, on 1.4 cores. A comparison on an idle machine is missing.
+had not recovered a minute after the load, on 1.4 cores. On an idle machine with 32 cores, at 3,000 bulletins/s and in turn, both passed three runs of three:
+the p99 was 397 to 847 ms before and 210 to 245 ms after, and no node exceeded 183 MiB.
 
 **Tests.** `TestLocksFitOneMemoryLimitUntilTheirDelivery`, `TestUnconfirmedLinksOfALargeGroupFitTheMemoryLimit` and `TestMemoryLimitLowersNoHonestThroughput` in `sim`,
 `TestClosingOfFullWindowsTakesLittleMemory` in `history`, and those of `offload`.
