@@ -23,4 +23,7 @@ All answers must come from one key. The fourth release serves the same requests,
 
 `apply` stops at 15 MiB, but a recovery or an upgrade adds an epoch at any size. The remaining 1 MiB holds about 27 of those at 61 members, and one or two at 1,000.
 A run whose recovery took the file past 16 MiB ended, and all four nodes restarted with their records, although none could read its own `roster.json`.
-`roster fetch` then wrote a file that no command reads, so the operator must keep the previous `roster_file`. That is not changed.
+`roster fetch` then wrote a file that no command reads, in place of the operator's `roster_file`.
+
+**Fix.** Each roster command now refuses to write a file above 16 MiB, and leaves the existing one. `TestFetchWritesNoRosterFileAboveTheReadLimit` failed before.
+The limit itself remains: no command saves or reads the rosters of a later epoch.

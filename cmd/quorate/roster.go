@@ -57,8 +57,18 @@ func lockRosterDuring(action rosterAction) func(*cobra.Command, []string) error 
 	}
 }
 
-func replaceRoster(path string, file *evidence.RosterFile) error {
+// encodeRosterFile fails if config.ReadRoster would refuse the result for its size.
+func encodeRosterFile(file *evidence.RosterFile) ([]byte, error) {
 	text, err := file.Encode()
+	if err == nil && len(text) > textfile.MaxSize {
+		return nil, fmt.Errorf("the roster file of epoch %d would have %d bytes, expected at most %d: nothing is written",
+			file.Roster.Epoch, len(text), textfile.MaxSize)
+	}
+	return text, err
+}
+
+func replaceRoster(path string, file *evidence.RosterFile) error {
+	text, err := encodeRosterFile(file)
 	if err != nil {
 		return err
 	}

@@ -59,7 +59,7 @@ has adopted another. In a successor without its closing, the addresses that nobo
 
 func saveAdoptedRoster(path string, adopted *evidence.RosterFile) error {
 	if _, err := os.Stat(path); errors.Is(err, fs.ErrNotExist) {
-		text, err := adopted.Encode()
+		text, err := encodeRosterFile(adopted)
 		if err != nil {
 			return err
 		}

@@ -39,7 +39,7 @@ A limit that is not set gets the default that suits the number of members.`,
 }
 
 func writeUnsignedRoster(output io.Writer, path string, file *evidence.RosterFile) error {
-	text, err := file.Encode()
+	text, err := encodeRosterFile(file)
 	if err != nil {
 		return err
 	}

@@ -5,12 +5,14 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/hillcrest-clearing/quorate/evidence"
 	"github.com/hillcrest-clearing/quorate/internal/addressbook"
 	"github.com/hillcrest-clearing/quorate/internal/config"
 	"github.com/hillcrest-clearing/quorate/internal/testkit/testroster"
+	"github.com/hillcrest-clearing/quorate/internal/textfile"
 )
 
 func TestFetchAdoptsNoUnreviewedAddress(t *testing.T) {
@@ -74,5 +76,31 @@ func TestFetchReplacesOnlyAnUnadoptedSuccessorByItsRival(t *testing.T) {
 			t.Errorf("%s: the file has the roster %s at %v, expected %s at %v",
 				name, saved.Roster.GetDigest(), saved.Addresses, test.expected.Roster.GetDigest(), test.expected.Addresses)
 		}
+	}
+}
+
+// A recovery adds an epoch at any size of the roster file.
+func TestFetchWritesNoRosterFileAboveTheReadLimit(t *testing.T) {
+	t.Parallel()
+	first := testroster.NewFirstEpoch(61)
+	last, heads := first, first.GetStartHeads()
+	for size := 0; size <= textfile.MaxSize; size += len(last.File.EncodeLastEpoch()) {
+		last = last.Recover(evidence.Recovery{SequenceFloor: 100 * last.Epoch}, heads, 0)
+		heads = last.GetStartHeads()
+	}
+	existingPath, newPath := filepath.Join(t.TempDir(), "roster.json"), filepath.Join(t.TempDir(), "roster.json")
+	if err := saveAdoptedRoster(existingPath, first.File); err != nil {
+		t.Fatal(err)
+	}
+	for _, path := range []string{existingPath, newPath} {
+		if err := saveAdoptedRoster(path, last.File); err == nil || !strings.Contains(err.Error(), "expected at most 16777216") {
+			t.Errorf("the error is %v, expected one with the size limit", err)
+		}
+	}
+	if saved, err := config.ReadSignedRoster(existingPath); err != nil || saved.Roster.Epoch != 1 {
+		t.Errorf("the read of the existing file has the error %v, expected the unchanged roster of epoch 1", err)
+	}
+	if _, err := os.Stat(newPath); !errors.Is(err, os.ErrNotExist) {
+		t.Errorf("Stat of the new file has the error %v, expected ErrNotExist", err)
 	}
 }
