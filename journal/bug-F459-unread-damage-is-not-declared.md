@@ -29,3 +29,5 @@ With a million bulletins (367 MB) at each of four nodes, a restore took 2.9 to 3
 **What remains.** Damage that the pass does not reach in a minute still needs a second restore, which `history_unavailable` names. That one declares what the fetches have found meanwhile.
 
 **Tests.** `TestListOfLossesIsProvisionalUntilTheMemberHasReadItsLinks`, `TestDamageThatNobodyHasReadIsListedAsMissing` and `TestDamagedFileThatNobodyHasReadIsListedAsMissing`.
+
+**Marked test.** `TestDamageBeyondALongReadIsListedAsMissing` shows what remains, in simulated time: after a read of two minutes, the final list lacks the damaged link. After one of 30 s it has it.

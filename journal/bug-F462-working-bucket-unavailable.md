@@ -10,3 +10,5 @@ Model-run testers found these on real processes.
 | 403 for a missing key (F498) | Only `NoSuchKey` led to the listing that proves absence. | `AccessDenied` leads there too. | `TestBucket` |
 
 Trusted time was not used for signatures, since `archive init` and followers have none. The store's certificate is still checked by the host's clock: the only other time at that point comes from the unauthenticated server.
+
+**Marked test.** `TestHTTPSBucketNeedsNoCorrectHostClock` shows what remains of F491, with a host clock on either side of the validity of the certificate.

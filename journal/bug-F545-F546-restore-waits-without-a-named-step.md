@@ -24,3 +24,6 @@ It names the latter after the decision too. A lasting recovery without such a pe
 **Cost.** One pass over the missing ranges for each status of a recovery. No message or voting rule has changed.
 
 **Tests.** `TestMemberThatBlocksARecoveryIsNamed`, `TestMemberThatKeepsALossUndeclaredIsNamed` and `TestRecoveryThatGivesUpALockReportsAnotherRelease`.
+
+**Marked test.** `TestRecoveryWithLocksEndsInAGroupOfTwoReleases` shows that the recovery does not end, and that it does without locks or with a quorum on this release.
+It runs no code of the earlier release, and models its prepare rule by dropping proposals.

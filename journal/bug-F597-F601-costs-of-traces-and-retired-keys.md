@@ -44,3 +44,5 @@ it is not if the range has the end's last sequence, and no gap or loss lets the 
 **What remains.** A part without a checkpoint of its own gets no bound, as the earlier epochs of an export of several. Only its last link shows whether its chain reaches the closing. Export that epoch alone.
 
 **Tests.** `TestPinnedCheckpointProvesALaterCutoff`, `TestPinnedCheckpointProvesNoCutoffOfABulletinOffItsChain`, `TestPinnedCheckpointProvesNoCutoffAcrossALoss`.
+
+**Marked test.** `TestExportOfSeveralEpochsProvesACutoffAfterTheClosing` shows what remains. Its control is the same export with a pinned checkpoint.

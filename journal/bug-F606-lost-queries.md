@@ -47,3 +47,8 @@ So a default has two of: no ban, no early stamp, and a latency below the poll pe
 | F556: one silence ends the queries until a restart | So would every outage under load. |
 | K80: no pause after a silence that follows many answered queries | A server that counts over a longer time would ban again and again. |
 | F605: a member with a distant source votes at once, with the block's expiry as its time | The vote is late, so stamps stay right. But each release time with that vote is 1.5 s late, and only `f` members may do so: more leave too few timely votes, or give an early release time after a freeze. Faulty members can change who seems to be among the slowest. |
+
+## Marked tests
+
+- F605: `TestDistantSourceSlowsNoPublishWhileAMemberIsDown` has four nodes and one source 400 ms away. It does not count the changes of relay.
+- F606: `TestBurstOfLostQueriesHoldsAVoteNoLongerThanItLasts` loses all queries for 150 ms of simulated time, which holds a vote for 300 ms.

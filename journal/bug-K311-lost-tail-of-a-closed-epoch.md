@@ -18,3 +18,5 @@ The head's incarnation is unknown, and is stored as the largest one, so no check
 **What remains.** The node still waits if the links directly below the lost ones have only ready certificates. The sender of a lost link gets 503 for new ids at its own node, as at any hole, until a restore declares it.
 
 **Tests.** `TestNodeOnANewDiskCatchesUpWithoutTheLastLinkOfAClosedEpoch` and `TestLostTailIsAHoleUntilItIsRepairedOrDeclared`.
+
+**Marked test.** `TestNodeOnANewDiskCatchesUpWithAnUnconfirmedLinkBelowALostOne` shows what remains, in a three-phase epoch. With a confirmation of that link, the node catches up.

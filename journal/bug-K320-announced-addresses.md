@@ -7,3 +7,5 @@ Filtering the candidates is not enough, since a name resolves only at the dial. 
 What remains: in a group on a private network, a faulty member can still name any private address. It learns nothing of the result, and chooses no byte of the handshake. A member of a public group that moves to a private address needs `roster set-address` at the others.
 
 Test: `TestAnnouncedAddressNeedsAScopeThatTheRosterUses`.
+
+**Marked test.** `TestFaultyMemberChoosesNoInternalDestination` shows what remains: an announced private address, and a roster name that resolves to loopback. It asks the address book, and opens no connection.

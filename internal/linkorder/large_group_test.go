@@ -127,5 +127,5 @@ func TestLargeGroupMemberCatchesUpUnderLoad(t *testing.T) {
 	if buildLargeHistory(outageSeconds+timeoutSeconds, 0).countFetches(t, maxFetchCount+1) > maxFetchCount {
 		violation = fmt.Errorf("after an outage of %d s, the member is still behind after %d s", outageSeconds, timeoutSeconds)
 	}
-	knownbug.ExpectFailure(t, "K230", violation)
+	knownbug.ExpectFailure(t, "K308", violation)
 }

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/hillcrest-clearing/quorate/evidence"
+	"github.com/hillcrest-clearing/quorate/internal/disk"
 	"github.com/hillcrest-clearing/quorate/internal/history"
 	"github.com/hillcrest-clearing/quorate/internal/reconfig"
 	"github.com/hillcrest-clearing/quorate/internal/store"
@@ -21,7 +22,13 @@ import (
 // openDamagedHistory returns one with three links of sender 0, of which the second is damaged and has not been read.
 func openDamagedHistory(t *testing.T) *history.History {
 	t.Helper()
-	first, options, now := testroster.NewFirstEpoch(4), store.Options{Directory: t.TempDir()}, evidence.Time(time.Now().UnixNano())
+	return openDamagedHistoryOn(t, disk.OS)
+}
+
+func openDamagedHistoryOn(t *testing.T, fileSystem disk.FS) *history.History {
+	t.Helper()
+	first, options := testroster.NewFirstEpoch(4), store.Options{Directory: t.TempDir(), FS: fileSystem}
+	now := evidence.Time(time.Now().UnixNano())
 	heads := first.GetStartHeads()
 	links := first.Deliver(heads, now, first.SignOpening(0, 1, heads[0]))
 	for _, body := range []string{"target payload", "intact payload"} {
