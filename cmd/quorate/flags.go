@@ -78,8 +78,12 @@ func restrictFlagValues(command *cobra.Command) {
 		if flag.Name == "dir" || flag.Name == "output" || flag.Name == "cursor-file" {
 			flag.Value = outputPathValue{flag.Value}
 		}
-		if flag.DefValue == "0s" || flag.DefValue == "[]" { // The help omits these zero values only for the types of pflag.
-			flag.DefValue = ""
+		switch flag.Value.(type) {
+		case nonEmptyValue, singleValue:
+			// The help omits "0s" and "[]" only for the types of pflag, and "" only for the others.
+			if flag.DefValue == "0s" || flag.DefValue == "[]" {
+				flag.DefValue = ""
+			}
 		}
 	})
 	for _, subcommand := range command.Commands() {

@@ -72,7 +72,7 @@ Exit codes: 0 delivered, 2 invalid usage or input, 3 refused (not accepted),
 	flags.StringArrayVar(&p.headers, "header", nil, "header as `NAME=VALUE`; repeatable")
 	flags.StringArrayVar(&p.refs, "ref", nil, "related bulletin as `SENDER:SEQUENCE`; repeatable")
 	flags.StringVar(&p.notAfterText, "not-after", "",
-		"drop the bulletin unless it is committed by `TIME`; with --jsonl, for lines without their own")
+		"drop the bulletin unless its interval ends by `TIME`; with --jsonl, for lines without their own")
 	flags.StringVar(&p.bodyPath, "file", "", "read the body from `FILE`")
 	flags.StringVar(&p.linesPath, "jsonl", "", "read JSON Lines from `FILE` (- is standard input), with the fields of POST /v1/bulletins")
 	flags.DurationVar(&p.retryTimeout, "retry-timeout", 10*time.Second, "start no attempt after this `DURATION`; 0 makes one attempt")
