@@ -33,7 +33,7 @@ const maxIdleConnectionCount = 256
 type Config struct {
 	// URL is the node's API address, such as http://127.0.0.1:7001.
 	URL string
-	// Token is a line of the node's token file.
+	// Token is the first word of a line of the node's token file.
 	Token string
 	// HTTPClient is optional. Its Timeout must be zero for streams and exports. Its CheckRedirect is not used.
 	HTTPClient *http.Client

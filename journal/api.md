@@ -67,7 +67,7 @@ has a verdict, so it would have reported every member as failed. The margin is n
 
 ## Rules and limits in detail
 
-As built at `dea746a49`.
+As built at `dea746a49`. Since then, a read that names a later member [reports its gap](../docs/api.md#gaps).
 
 ### Deadlines
 

@@ -1,6 +1,6 @@
 # F100: a lost block stalls the relay's later terms
 
-**Found by** the developers: `TestDeadlineHoldsAcrossAClosing` failed in up to half of its runs on a busy machine, at 84cf6bb too. It drops all votes for 2 s. The group then needed over 4 s to deliver again.
+**Found by** a test: `TestDeadlineHoldsAcrossAClosing` failed in up to half of its runs on a busy machine, at 84cf6bb too. It drops all votes for 2 s. The group then needed over 4 s to deliver again.
 
 **Causes**, from a trace of the blocks, submissions and votes.
 

@@ -1,6 +1,6 @@
 # F144: apply removed the last holder of the history once it had been stopped for a minute
 
-**Found by** the developer who fixed F6, who listed it as a cost.
+**Found by** the work on F6, which listed it as a cost.
 
 **How it showed.** The staying members would report `history_unavailable` and count as holders, so `apply` succeeded without a word about the bulletins.
 

@@ -1,6 +1,6 @@
 # F250: a slow poll ends the suspicion of a source that is not repaired
 
-**Found by** a model-run review of the fix for F213, whose author once saw a repair that was 3 ms off believed under load. The code before that fix has it too. **Fixed.**
+**Found by** a model-run review of the fix for F213, which once saw a repair that was 3 ms off believed under load. The code before that fix has it too. **Fixed.**
 
 **How it showed.** Four sources jumped by 5 ms and stayed there. After 40 s their replies took 40 ms for 2 s, and four processes then served time 3 to 4 ms ahead. Without the delay they refused.
 A jump of 100 ms, with a step to 6 ms during the slow replies, gave errors of 4 to 5 ms. With the fix both are refused. In the simulation, one poll of 6 ms at the jump or at the step suffices.

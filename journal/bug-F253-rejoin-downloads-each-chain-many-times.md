@@ -27,7 +27,7 @@ The copies then delayed the next query's answers beyond their window.
 **A failed attempt.** With the measured rate as it is, the first case was still not ready after 60 s. Under load the probe reported about 1.5 µs for each byte on a link that needs over 2.5.
 The allowance is now three times the measurement.
 
-**Defects of the first version,** which a second model-run developer found by reading and showed in unit tests:
+**Defects of the first version,** which a model-run review found by reading and showed in unit tests:
 
 - A liar that reported a true tip before the honest peers answered got every retry, because the timeout and the query had the same period. No honest peer was asked in ten minutes.
   Now a peer that was asked in an earlier query is asked again only once all reachable peers have answered or the window has closed.
@@ -50,7 +50,7 @@ The final code ran with a new script: real processes, one link limited by `tc` i
 
 `TestSchedulesIncludeATree` in `sim` required forwarding with seed 49. The later retries changed that schedule into one in which only liars relay, and they use no tree. The other 19
 such seeds below 1,000 still forwarded. The test now requires forwarding in each of four seeds, 49 included, in which an honest relay uses a tree, and at least three such seeds.
-The second developer confirmed that liars send all 69 relayed messages of seed 49, and that the other three seeds give the same counts as without the fix.
+That review confirmed that liars send all 69 relayed messages of seed 49, and that the other three seeds give the same counts as without the fix.
 
 **Cost.** A silent peer delays the first retry for a chain by up to 2 s, where it was 60 ms. On a slow link with a queue, the delay can be three times the transfer time of `f+1` windows.
 After about ten attempts for one tip, which a liar can cause during a long catch-up, each request to a silent peer costs up to 16 s, where it was 2 s.

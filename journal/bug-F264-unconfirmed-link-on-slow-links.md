@@ -1,6 +1,6 @@
 # F264: on slow links a faulty sender and a faulty relay keep all members from being live
 
-**Found by** a model-run developer, in the simulator, while looking for siblings of [F254](bug-F254-omitted-members-on-slow-links.md). It was not shown on real nodes.
+**Found by** a model-run search in the simulator for siblings of [F254](bug-F254-omitted-members-on-slow-links.md). It was not shown on real nodes.
 With 13 members at 667 kB/s, a sender has one link certified, and the relay ignores the certificate. Some honest member is then not current for 36 of the next 40 s.
 
 **Cause.** The finisher waits for eight relay timeouts. [F119's fix](bug-F119-not-live-between-sites.md) shortened that only on fast links.

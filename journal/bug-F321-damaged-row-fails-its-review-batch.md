@@ -1,6 +1,6 @@
 # F321: a damaged row keeps the earlier links of its review batch on a full disk
 
-**Found** by reading the fix of [F296](bug-F296-damaged-unreviewed-row-keeps-a-disk-full.md), and shown by a model-run developer on unchanged processes.
+**Found** by reading the fix of [F296](bug-F296-damaged-unreviewed-row-keeps-a-disk-full.md), and shown by a model-run check on unchanged processes.
 
 **How it showed.** A node of the second release, whose links are all unreviewed, was upgraded on a full disk, with the last 512 bytes of its rows zeroed. It had 30 MB of bulletins, and periods of 10 s.
 In 2 of 2 runs it was still read-only after 30 s, with at most 160 KiB free. With the fix, 24 and 25 MiB were free after 4 s. Without the damage, or with periods of 1 s, it needed no fix.

@@ -1,6 +1,6 @@
 # F700, F701: a member's list of missing links omits a known hole, so a recovery leaves it undeclared
 
-**Found by** a developer's rerun of a tester's random restores with damaged archives, on real processes without a liar: in 3 of 4 runs of one seed, also before the fix of F582.
+**Found by** a rerun of a tester's random restores with damaged archives, on real processes without a liar: in 3 of 4 runs of one seed, also before the fix of F582.
 
 **How it showed.** The group recovered, and all nodes answered 503 for bulletins that no member had. Only a second restore ends that.
 

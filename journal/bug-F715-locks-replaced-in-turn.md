@@ -1,6 +1,6 @@
 # F715: senders that replace their locks at one member after another
 
-**Found by** a developer who ran the [attack `root`](replaced-locks.md) in the simulator at the sizes and rates that had not been tried (K367). It is open, and not reproduced on real nodes.
+**Found by** a run of the [attack `root`](replaced-locks.md) in the simulator at the sizes and rates that had not been tried (K367). It is open, and not reproduced on real nodes.
 
 **How it showed.** Each sender replaces a chain of 768 KiB every 200 ms, for about 7.5 s. These are the seconds for which an honest member is not current, with one seed:
 

@@ -21,7 +21,7 @@ an opener can omit the repaired member's reading.
 
 **Tests.** `TestDisprovedAnchorDoesNotSupportNextLie` and `TestRetractedAnchorDoesNotSupportNextLie`. `TestErrorFromFaultsThatMoveWithinRepairDelayIsBounded` tests the bound.
 
-**Cost.** None measured. With 13 processes at 100 bulletins a second, alternately on a shared 32-core machine, the p99 width was 1.11, 1.06 and 1.11 ms before this round's
+**Cost.** None measured. With 13 processes at 100 bulletins a second, alternately on a shared 32-core machine, the p99 width was 1.11, 1.06 and 1.11 ms before the
 changes to `internal/clock`, and 1.04, 1.06 and 1.06 ms after.
 
 **An attempt to refute this.** A node does see a source change between a precise claim and a wide one. But if the precise claims are the true time, that run has no fault at all,

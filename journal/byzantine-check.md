@@ -29,7 +29,7 @@ Each test failed before its fix, except that of finding 3, which first ran after
 | 4 | The check | A node that entered an epoch on an unwritable disk later answered its own cursors with 410, though no disk was replaced. | Fixed: `TestCursorOfStoreWithoutManifestResumes` |
 | 5 | Review | An `allow_stale` search that had skipped unfetched bulletins claimed `complete_through` on later pages. | Fixed: `TestSearchThatSkippedUnfetchedBulletinsStaysPartial` |
 | 6 | Review | `subscribe --from now` and the Go client replayed all records of a removed member. | Fixed: the status has `former_sequences`. `TestSubscriptionFromNowSkipsTheRecordsOfARemovedMember` |
-| 7 | Review | The web page matched senders by index, which a change of the roster shifts. | Fixed by the author of epochs, in fa11e0c |
+| 7 | Review | The web page matched senders by index, which a change of the roster shifts. | Fixed in fa11e0c |
 | 8 | The check | A node that had missed an epoch, or lost its disk, answered 404 `not_found` for delivered bulletins of an added member. A stream position, search, export or `refs` with that name got 400, which clients do not retry. | Fixed: 503 until the node has confirmed that it is current. `TestNodeThatMissedAnEpochDoesNotDenyAnAddedMember` |
 | 9 | Conformance | The model differed from the code in three clauses: a start applies the certificates of its locks, a rejoin merges whole chains, and an echo lock ends at its first sequence. | The model now follows the code, and `go test ./model -deep` passes. |
 | 10 | `RandomFaults` | SIGTERM during a long search ended its response normally, with status 200 and truncated JSON. | Fixed: the connection is aborted. `TestShutdownDoesNotEndATruncatedResponseNormally` |
@@ -89,6 +89,6 @@ One test became weaker: `TestGroupKeepsTimeAndDeliversAfterADropInBandwidth` now
 
 - 61 members at 3,000 bulletins a second on separate machines, and power loss. SIGKILL keeps the page cache.
 - More than 13 members, so neither forwarders nor the rules above 100 members.
-- A maintainer's review against the style guide, and `go test ./...` in a fresh clone.
+- A review of the code's style, and `go test ./...` in a fresh clone.
 - The removal or the key rotation of a Byzantine member. The harness has those.
 - Simulator traces are not checked against the model. The replay goes the other way, and covers only the voter and the merge of rejoin answers.

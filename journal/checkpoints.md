@@ -48,6 +48,6 @@ omissions, and `--require-complete` turns both cases into exit code 1. The audit
 
 ## A stream on a damaged index
 
-A random-fault run got 503 for `after=` while an index was being rebuilt. Rerunning its seed did not reproduce it. No answer was wrong, but the contract says that `after=` resumes at any
+A random-fault run got 503 for `after=` while an index was being rebuilt. Rerunning its seed did not reproduce it. No answer was wrong, but the API promises that `after=` resumes at any
 node, and an open stream already waited for the repair. The index only saves the scan from the first link, so a new stream now starts there, and a cursor is checked at its first read.
 That showed a second fault by reading: a stream whose position a recovery had invalidated stayed open for good, without records. It now ends, and the reconnection gets 410.

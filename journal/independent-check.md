@@ -54,10 +54,10 @@ and with `strace` replacing it by 1 ms (correct readings). The unit passed `syst
 
 | | Finding | Cause and fix | Regression test |
 | --- | --- | --- | --- |
-| 1 | A subscriber that resumed with `after=`, and later with a cursor alone, got records twice. That is the natural sequence after a 410. | The docs told clients to repeat `after`, but the contract says that a cursor resumes by itself. A cursor now lists the items of `after` that it has not passed, and drops them within a second of passing them. | `CursorOfStreamWithAfter`, `TestCursorIncludesAfter` |
+| 1 | A subscriber that resumed with `after=`, and later with a cursor alone, got records twice. That is the natural sequence after a 410. | The docs told clients to repeat `after`, but the API promises that a cursor resumes by itself. A cursor now lists the items of `after` that it has not passed, and drops them within a second of passing them. | `CursorOfStreamWithAfter`, `TestCursorIncludesAfter` |
 | 2 | A lone reader got 429, "128 requests are in progress". | By reading the code: after a pause, the free slot and the 1 s timer are both ready, and `select` picks at random. A free slot is now taken first. | `TestFreeSlotIsAcquired` |
 | 3 | With a full disk, status said "reaches 4 of 4 members and needs 3", and named the wrong relay. | Both came from the discarded engine. They now outlive it. | `UnwritableDisk` |
-| 4 | A sequence above 2^53 got 400, where the contract has only 200 and 404. | It saturates. | `InvalidRequests` |
+| 4 | A sequence above 2^53 got 400, where the API has only 200 and 404. | It saturates. | `InvalidRequests` |
 | 5 | `ignore_archived_time` disabled a safety check without a trace. | Each start logs a warning with the stamp to wait for. | `ArchiveFromTheFuture` |
 | 6 | `time --readings` printed a reading without a sample as 1970. | It prints `-`. The API keeps the signed zeros, and its page says so. | `TestReadingWithoutSample` |
 | 7 | A full disk logged the same error every second. | The store logged what the node already logs once. | None |
@@ -65,7 +65,7 @@ and with `strace` replacing it by 1 ms (correct readings). The unit passed `syst
 
 ## Findings that remain
 
-- A cursor also gets 410 after disk damage beyond local repair. This deviation from the contract is accepted.
+- A cursor also gets 410 after disk damage beyond local repair. This deviation from the API's specification is accepted.
 - After a failed write, searches, open-ended exports and would-be 404s get 503 `catching_up`, although the node had caught up since
   its start. A recovery can find a log frame lost, so staying "caught up" could give a false 404.
 - `from=now` at a node that is catching up streams old bulletins, with `live` false.
@@ -79,7 +79,7 @@ and with `strace` replacing it by 1 ms (correct readings). The unit passed `syst
 ## Second check, after the work on speed and scale
 
 Another model, which also wrote none of the product, repeated the check from the requirements and `docs/`.
-No human has reviewed it. No run violated one of the five promises or the contract.
+No human has reviewed it. No run violated one of the five promises or the API's specification.
 
 The README's commands ran as written in a fresh clone, and so did the shell examples of `docs/api.md` and
 `docs/cli.md`. At 9af9b7b, `go test ./...` passed there in 101 s on 6 cores.
@@ -140,7 +140,7 @@ Not covered: Byzantine members, damaged disks (so not the wait that 68effd9 adds
 ## Third check, with groups above 100 members
 
 A third model, which had written none of the product, repeated the check. It also wrote the fixes of finding 12, which
-nobody has reviewed. No run violated one of the five promises. The contract's rule for `live` and `/readyz` was violated
+nobody has reviewed. No run violated one of the five promises. The specified rule for `live` and `/readyz` was violated
 (findings 12 and 13). At 214bcc4 the README's two commands passed in a fresh clone, the tests in 84 s on 8 cores.
 
 The checker was again a temporary extension of `acceptance/`, with the checks of the second one, but exports of only three senders. It added:

@@ -1,4 +1,4 @@
-# Review by a new maintainer
+# Review for maintainability
 
 A model that wrote none of the code reviewed commit `26956f4`, except `internal/broadcast` and `acceptance`. No human has
 reviewed the result. It read all of `docs/`, `cmd/quorate`, the API, the settings and `fanout`, most of `client` and `node`, and

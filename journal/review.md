@@ -112,7 +112,7 @@ beyond line lengths. It found no wrong answer and no loss of data.
 | 19 | A false tip made each pass of a rejoin compare a liar's 64 echo locks with the node's 64 again, for each sender. | They are merged once. | `TestEchoLocksOfASummaryAreMergedOnce` |
 | 20 | Only a test used `Report.GetSummary`. Twenty new lines exceeded 120 columns. | Removed, and wrapped. | |
 
-Each test fails without its fix. These defects come from reading, and their cost was not measured. `duplicates` found no repeated logic in the change.
+Each test fails without its fix. These defects come from reading, and their cost was not measured. A search for repeated logic found none in the change.
 
 | Suspected | Why it is sound |
 | --- | --- |

@@ -22,7 +22,7 @@ import (
 // quorateSystem runs a quorate executable through quorate-harness.
 type quorateSystem struct{ harnessBinary, nodeBinary string }
 
-// formatScenario returns the scenario file of workload. The absent nodes are the top relay ranks.
+// formatScenario returns the scenario file of workload. The first absent node is the relay.
 func formatScenario(workload cluster.Workload) string {
 	scenario := fmt.Sprintf("nodes = %d\nrate = %f\nduration = %q\nseed = %d\n",
 		workload.NodeCount, workload.Rate, workload.Duration, workload.Seed)
