@@ -211,3 +211,16 @@ func TestEverySettingIsDocumented(t *testing.T) {
 		}
 	})
 }
+
+// runuser keeps the working directory of root, which the service account cannot read. A deleted directory fails in the same call.
+func TestAbsolutePathsNeedNoWorkingDirectory(t *testing.T) {
+	path, workingDirectory := writeCluster(t, 4), t.TempDir()
+	writeSettings(t, path, requiredSettings)
+	t.Chdir(workingDirectory)
+	if err := os.Remove(workingDirectory); err != nil {
+		t.Fatal(err)
+	}
+	if _, err := loadNode(path); err != nil {
+		t.Errorf("LoadNode has the error %v, expected none", err)
+	}
+}

@@ -78,7 +78,10 @@ func (l *loader) validateRetention() error {
 		return err
 	}
 	dataPath, dataError := filepath.Abs(l.DataDirectory)
-	archivePath, archiveError := filepath.Abs(l.ArchiveDirectory)
+	archivePath, archiveError := dataPath, error(nil)
+	if l.ArchiveDirectory != "" && l.OpenArchiveFS == nil { // Otherwise Abs would read the working directory, which may be private.
+		archivePath, archiveError = filepath.Abs(l.ArchiveDirectory)
+	}
 	relativePath, _ := filepath.Rel(dataPath, archivePath) // Both are absolute.
 	switch {
 	case l.LocalRetention != 0 && l.LocalRetention < time.Second:
