@@ -8,6 +8,7 @@
 //	GROUP/NAME@DIRECTORY               a reference to a file of an earlier store
 //	GROUP/.index/NAME.idx              a cache of the offsets of that file's segments, and the record that it exists
 //	ROSTERS                            the rosters of a later epoch than the first
+//	ROSTERS.rN                         their next copy on a disk.WriteOnceFS, after a tombstone of the previous one
 //	superseded/NAME.ID                 files that were damaged or duplicates, lacked release times, or are of a discarded delivery order
 //
 // On a disk.WriteOnceFS, such a file stays in its group, and a tombstone hides it.

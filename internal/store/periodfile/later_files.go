@@ -123,8 +123,11 @@ func (d *Directory) readLaterEpoch() (LaterEpoch, error) {
 
 // readRecordedEpoch reads the result of RecordRosters. Without one, it fails if a period file is missing.
 func (d *Directory) readRecordedEpoch() (LaterEpoch, error) {
-	path := filepath.Join(d.path, rostersName)
-	rosters, err := d.readLaterRosters(path)
+	var rosters *evidence.RosterFile
+	path, err := d.findRostersPath()
+	if err == nil {
+		rosters, err = d.readLaterRosters(path)
+	}
 	if err == nil {
 		return LaterEpoch{Rosters: rosters, Description: "archive file " + path}, nil
 	} else if !errors.Is(err, ErrInvalid) && ignoreAbsence(err) != nil {

@@ -1,6 +1,7 @@
 package periodfile
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -19,9 +20,18 @@ func (d *Directory) RecordRosters() error {
 	if d.roster.Epoch == 1 || d.hasRosters.Load() {
 		return nil
 	}
-	path, temporaryPath := filepath.Join(d.path, rostersName), filepath.Join(d.path, temporaryName)
-	err := d.verifyExport(context.Background(), path)
+	path, err := d.findRostersPath()
+	if err == nil {
+		err = d.verifyExport(context.Background(), path)
+	}
+	if writeOnce, isWriteOnce := d.fs.(disk.WriteOnceFS); isWriteOnce && errors.Is(err, ErrInvalid) {
+		if err = writeOnce.SupersedeFile(path); err == nil {
+			path, err = d.findRostersPath()
+		}
+		err = cmp.Or(err, fs.ErrNotExist)
+	}
 	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, ErrInvalid) {
+		temporaryPath := filepath.Join(d.path, temporaryName)
 		plan := &Plan{Ranges: make([]evidence.SequenceRange, d.roster.GetMemberCount())}
 		if err = d.Create(); err == nil {
 			err = d.writeExport(temporaryPath, plan, func(func(evidence.Delivery) error) error { return nil })
@@ -38,6 +48,19 @@ func (d *Directory) RecordRosters() error {
 	}
 	d.hasRosters.Store(true)
 	return nil
+}
+
+// findRostersPath returns the first revision of rostersName that has no tombstone. It may not exist yet.
+func (d *Directory) findRostersPath() (string, error) {
+	firstPath := filepath.Join(d.path, rostersName)
+	if _, isWriteOnce := d.fs.(disk.WriteOnceFS); !isWriteOnce {
+		return firstPath, nil
+	}
+	for path, revision := firstPath, 1; ; path, revision = fmt.Sprint(firstPath, revisionSeparator, revision), revision+1 {
+		if _, err := d.fs.Stat(path + disk.SupersededSuffix); err != nil {
+			return path, ignoreAbsence(err)
+		}
+	}
 }
 
 // RecheckRosters makes the next RecordRosters read the file again.
