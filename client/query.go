@@ -47,7 +47,7 @@ type Query struct {
 // Page is a part of a query's result.
 type Page struct {
 	Records []evidence.Record `json:"bulletins"`
-	// NextPageToken is empty on the last page.
+	// NextPageToken is empty on the last page. An earlier page of a slow Query.LatestPerKey can have no records.
 	NextPageToken string `json:"next_page_token"`
 	// OverlappingKeys are those of Records whose previous record has an overlapping interval, so the times do not say which
 	// was published last. Only Query.LatestPerKey sets them.

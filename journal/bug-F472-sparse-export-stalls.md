@@ -8,6 +8,6 @@
 A cached segment carries its file's index unless another file overlaps that one, so the next segments of the file need no listing. After any failure both are read again.
 A page in delivery order ends after 20 s once it has a record. The export above takes 86 s, with about two requests for each link.
 
-**Not changed.** A page in time order must read its candidates before it has any result, so 1,000 results from different segments of a slow bucket can still outlast a client's 2 minutes. A smaller `limit` avoids that.
+**Not changed.** A page in time order must read its candidates before it has any result, so 1,000 results from different segments of a slow bucket can still outlast a client's 2 minutes. A smaller `limit` avoided that, until [F810](bug-F810-time-order-from-a-slow-bucket.md) fixed it.
 
 **Tests.** `TestExportOfAQuietSenderFromASlowArchiveDoesNotStall`, `TestSegmentsOfOneFileShareItsListing`, `TestPagesOfASlowArchiveEndInTime`.

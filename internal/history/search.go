@@ -2,10 +2,12 @@ package history
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/hillcrest-clearing/quorate/evidence"
 	"github.com/hillcrest-clearing/quorate/internal/store"
@@ -37,7 +39,8 @@ type Search struct {
 	After *store.TimeKey
 }
 
-// SearchPage is the result of a Search. It has fewer than Limit records only if they are large, or may be the last.
+// SearchPage is the result of a Search. It has fewer than Limit records only if they are large or slow to read, or may be the last.
+// The first pages of a slow search with IsLatestPerKey have none.
 type SearchPage struct {
 	Records []evidence.Record
 	// OverlappingKeys are those of Records whose previous record has an overlapping interval. They require IsLatestPerKey.
@@ -89,9 +92,17 @@ func (h *History) Search(ctx context.Context, search Search) (page SearchPage, e
 		}
 	}
 	search.SkipsUnfetched = search.Omitted != nil && search.omitsRanges(h.ListUnfetchedRanges(search.Snapshot))
-	result, isCached := h.remainders.takeRemainder(search.formatIdentity(len(parts)), search.After)
+	identity := search.formatIdentity(len(parts))
+	result, isCached := h.remainders.takeRemainder(identity, search.After)
 	if !isCached {
-		if result, err = search.findMatches(ctx, parts); err != nil {
+		storeSearch, err := h.prepareSearch(&search, identity, parts)
+		if err != nil {
+			return page, err
+		}
+		if result, err = search.findMatches(ctx, storeSearch); errors.Is(err, store.ErrSuspended) {
+			h.remainders.addRemainder(remainder{identity: identity, suspended: storeSearch})
+			return SearchPage{Next: new(search.getStartKey())}, nil
+		} else if err != nil {
 			return page, err
 		}
 	}
@@ -108,19 +119,32 @@ func (h *History) Search(ctx context.Context, search Search) (page SearchPage, e
 		page.Next = new(result.matches[count-1].TimeKey)
 	}
 	if search.IsLatestPerKey && count < len(result.matches) {
-		result.identity, result.matches = search.formatIdentity(len(parts)), result.matches[count-1:]
+		result.identity, result.matches = identity, result.matches[count-1:]
 		h.remainders.addRemainder(result)
 	}
 	return page, nil
 }
 
-func (s *Search) findMatches(ctx context.Context, parts []*Part) (result remainder, err error) {
-	search := store.Search{IsDescending: s.IsDescending, MaxLatest: s.MaxLatest, After: s.After}
+// getStartKey returns a key that precedes all results of s.
+func (s *Search) getStartKey() store.TimeKey {
+	if s.IsDescending {
+		return store.TimeKey{Latest: math.MaxInt64}
+	}
+	return store.TimeKey{Latest: math.MinInt64}
+}
+
+// prepareSearch returns the suspended search that s continues, or else a new one. A new one for a later page of keys has no deadline,
+// since it would never end if the cache lost it after each page.
+func (h *History) prepareSearch(s *Search, identity string, parts []*Part) (*store.Search, error) {
+	search := &store.Search{IsDescending: s.IsDescending, MaxLatest: s.MaxLatest, After: s.After}
+	if s.After == nil || !s.IsLatestPerKey {
+		search.Deadline = time.Now().Add(store.MaxPageDuration)
+	}
 	for _, part := range parts {
 		if s.Sender != nil && part.FindMember(*s.Sender) < 0 {
 			continue
 		} else if err := part.checkChains(s.Sender); err != nil {
-			return result, err
+			return nil, err
 		}
 		isVisible := func(member int, sequence uint64) bool {
 			sender := part.senders[member]
@@ -129,12 +153,21 @@ func (s *Search) findMatches(ctx context.Context, parts []*Part) (result remaind
 		}
 		search.Sources = append(search.Sources, store.Source{Store: part.Store, Filter: part.convertFilter(s.Filter), IsVisible: isVisible})
 	}
+	if s.After != nil && *s.After == s.getStartKey() {
+		if suspended := h.remainders.takeSuspended(identity); suspended != nil {
+			search, suspended.Deadline = suspended, time.Now().Add(store.MaxPageDuration)
+		}
+	}
+	return search, nil
+}
+
+func (s *Search) findMatches(ctx context.Context, search *store.Search) (result remainder, err error) {
 	find, maxCount := search.FindMatches, s.Limit+1 // One match beyond the limit shows whether there is a next page.
 	if s.IsLatestPerKey {
 		find, maxCount = search.FindLatestPerKey, maxKeyCount
 	}
 	result.matches, err = find(ctx, maxCount)
-	result.isTruncated = len(result.matches) == maxCount
+	result.isTruncated = len(result.matches) == maxCount || !s.IsLatestPerKey && len(result.matches) > 0 && search.IsOverdue()
 	return result, err
 }
 
@@ -158,6 +191,8 @@ type remainder struct {
 	matches  []store.Match
 	// isTruncated is true if more results may follow matches.
 	isTruncated bool
+	// suspended, unless nil, is a search that has no result yet.
+	suspended *store.Search
 }
 
 // remainderCache saves the later pages of a search from resolving every key again.
@@ -175,6 +210,18 @@ func (c *remainderCache) addRemainder(added remainder) {
 	}
 }
 
+// takeSuspended returns nil if c has no suspended search with identity.
+func (c *remainderCache) takeSuspended(identity string) (search *store.Search) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	index := slices.IndexFunc(c.remainders, func(cached remainder) bool { return cached.identity == identity && cached.suspended != nil })
+	if index >= 0 {
+		search = c.remainders[index].suspended
+		c.remainders = slices.Delete(c.remainders, index, index+1)
+	}
+	return search
+}
+
 // takeRemainder returns results that follow after. Other nodes may have served the pages since the cached one.
 func (c *remainderCache) takeRemainder(identity string, after *store.TimeKey) (found remainder, isFound bool) {
 	c.mutex.Lock()
@@ -182,7 +229,7 @@ func (c *remainderCache) takeRemainder(identity string, after *store.TimeKey) (f
 	// The nearest one leaves the others to slower readers of the same search.
 	nearest, nearestPosition := -1, math.MaxInt
 	for index, cached := range c.remainders {
-		if cached.identity != identity || after == nil {
+		if cached.identity != identity || after == nil || cached.suspended != nil {
 			continue
 		}
 		candidates := cached.matches[:min(nearestPosition, len(cached.matches)-1)]

@@ -122,7 +122,12 @@ func (r *randomHistory) drawQuery() *client.Query {
 // openHistory returns a node that has delivered all links of the first epochCount epochs, also the lost ones.
 func (r *randomHistory) openHistory(t *testing.T, epochCount int) *History {
 	t.Helper()
-	h := requireValue(Open(store.Options{Directory: t.TempDir(), FS: disktest.Adapt(vfs.NewMem())}, "node-1", r.epochs[0].File))
+	return r.openHistoryOn(t, vfs.NewMem(), epochCount)
+}
+
+func (r *randomHistory) openHistoryOn(t *testing.T, fs vfs.FS, epochCount int) *History {
+	t.Helper()
+	h := requireValue(Open(store.Options{Directory: t.TempDir(), FS: disktest.Adapt(fs)}, "node-1", r.epochs[0].File))
 	t.Cleanup(func() { h.Close() })
 	for index, epoch := range r.epochs {
 		if requireValue(0, h.AddEpochs(epoch.File)); index >= epochCount {

@@ -3,6 +3,7 @@ package store
 import (
 	"cmp"
 	"context"
+	"errors"
 	"maps"
 	"math"
 	"slices"
@@ -12,6 +13,9 @@ import (
 	"github.com/hillcrest-clearing/quorate/internal/store/periodfile"
 )
 
+// ErrSuspended reports that FindLatestPerKey has reached Search.Deadline. The next call of the same Search continues its work.
+var ErrSuspended = errors.New("the search is suspended at its deadline")
+
 // FindLatestPerKey returns the first maxCount results of s, where maxCount >= 1, among the last matches in time order of each key.
 // s.After applies only to the results. It holds about maxCount keys at a time, and takes several passes for more.
 func (s *Search) FindLatestPerKey(ctx context.Context, maxCount int) ([]Match, error) {
@@ -19,27 +23,60 @@ func (s *Search) FindLatestPerKey(ctx context.Context, maxCount int) ([]Match, e
 		return s.findLatestOfKey(ctx)
 	}
 	return s.repeatSearch(ctx, func(ranges []*linkRange) ([]Match, error) {
-		for _, e := range ranges {
-			if err := e.checkUnfetched(math.MinInt64); err != nil {
-				return nil, err
-			}
-		}
-		list, table := &matchList{Search: s, maxCount: maxCount}, &keyTable{maxCount: maxCount, last: index.MaxSuffix}
-		for ; table.first <= index.MaxSuffix; table.moveToNextRange() {
-			table.keys = map[keyDigest]*Match{}
-			for _, e := range slices.Backward(ranges) {
-				scan := seriesScan{linkScan: linkScan{linkRange: e, maxLatest: s.MaxLatest, visit: table.addMatch}, table: table}
-				if err := scan.addMatches(ctx); err != nil {
+		scan := s.suspended
+		if s.suspended = nil; scan == nil {
+			for _, e := range ranges {
+				if err := e.checkUnfetched(math.MinInt64); err != nil {
 					return nil, err
 				}
 			}
-			list.matches = slices.Grow(list.matches, len(table.keys))
-			for _, state := range table.keys {
-				list.addMatch(state)
+			scan = &keyScan{
+				ranges: ranges, list: matchList{Search: s, maxCount: maxCount}, table: keyTable{maxCount: maxCount, last: index.MaxSuffix},
 			}
 		}
-		return list.sortMatches(), nil
+		matches, err := scan.findMatches(ctx)
+		if errors.Is(err, ErrSuspended) {
+			s.suspended = scan
+		}
+		return matches, err
 	})
+}
+
+// keyScan is the state of FindLatestPerKey. Between its steps it holds no lock or file.
+type keyScan struct {
+	ranges []*linkRange
+	list   matchList
+	table  keyTable
+	// remaining has the unfinished scans of the pass over the table's keys, the newest range first. It is empty between passes.
+	remaining []*seriesScan
+}
+
+func (s *keyScan) findMatches(ctx context.Context) ([]Match, error) {
+	for ; s.table.first <= index.MaxSuffix; s.table.moveToNextRange() {
+		if len(s.remaining) == 0 {
+			s.startPass()
+		}
+		for ; len(s.remaining) > 0; s.remaining = slices.Delete(s.remaining, 0, 1) {
+			if err := s.remaining[0].addMatches(ctx, s.list.IsOverdue); err != nil {
+				return nil, err
+			}
+		}
+		s.list.matches = slices.Grow(s.list.matches, len(s.table.keys))
+		for _, state := range s.table.keys {
+			s.list.addMatch(state)
+		}
+	}
+	return s.list.sortMatches(), nil
+}
+
+func (s *keyScan) startPass() {
+	s.table.keys = map[keyDigest]*Match{}
+	for _, e := range slices.Backward(s.ranges) {
+		s.remaining = append(s.remaining, &seriesScan{
+			linkScan: linkScan{linkRange: e, maxLatest: s.list.MaxLatest, visit: s.table.addMatch},
+			table:    &s.table, next: index.Position{Term: index.KindSeries | s.table.first},
+		})
+	}
 }
 
 // findLatestOfKey is FindLatestPerKey for filters that name the key.
@@ -155,13 +192,17 @@ type seriesScan struct {
 	hasAdvanced bool
 }
 
-func (s *seriesScan) addMatches(ctx context.Context) error {
+// addMatches returns ErrSuspended if isOverdue holds between two steps over the series. The next call continues there.
+func (s *seriesScan) addMatches(ctx context.Context, isOverdue func() bool) error {
 	if s.Filter.ID != "" || s.Filter.Ref.Sender != "" { // Those select few links.
 		return s.readSpan(ctx, s.first, s.end.linkCount)
 	}
 	var err error
 	// The steps alternate, so a prefix of millions of topics costs at most as much as reading the series of all topics.
-	for s.next.Term = index.KindSeries | s.table.first; err == nil && s.next.Precedes(s.getEnd()); {
+	for err == nil && s.next.Precedes(s.getEnd()) {
+		if isOverdue() {
+			return ErrSuspended
+		}
 		if err = s.runStep(ctx, s.listNextTopics); err == nil {
 			err = s.runStep(ctx, s.readNextKeys)
 		}

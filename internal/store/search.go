@@ -7,6 +7,7 @@ import (
 	"math"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/hillcrest-clearing/quorate/evidence"
 )
@@ -38,7 +39,14 @@ type Search struct {
 	MaxLatest evidence.Time
 	// After, unless nil, omits the results up to and including that position.
 	After *TimeKey
+	// Deadline, unless zero, is when FindMatches lowers maxCount to the candidates that it has, and FindLatestPerKey returns ErrSuspended.
+	Deadline time.Time
+	// suspended is the scan that the next FindLatestPerKey continues, or nil.
+	suspended *keyScan
 }
+
+// IsOverdue reports whether s.Deadline has passed.
+func (s *Search) IsOverdue() bool { return !s.Deadline.IsZero() && !time.Now().Before(s.Deadline) }
 
 // Match locates a result of a Search.
 type Match struct {
@@ -92,6 +100,14 @@ func (l *matchList) sortMatches() []Match {
 	slices.SortFunc(l.matches, func(first, second Match) int { return l.compareKeys(&first.TimeKey, &second.TimeKey) })
 	l.matches, l.isFull = l.matches[:min(len(l.matches), l.maxCount)], len(l.matches) >= l.maxCount
 	return l.matches
+}
+
+// applyDeadline makes l full once the search is overdue and has a candidate, so that it reads only what can precede those.
+func (l *matchList) applyDeadline() {
+	if len(l.matches) > 0 && !l.isFull && l.IsOverdue() {
+		l.maxCount = len(l.matches)
+		l.sortMatches()
+	}
 }
 
 // getWindow returns the bounds of TimeKey.Latest outside which addMatch takes nothing.
@@ -256,10 +272,10 @@ func (s *Search) repeatSearch(ctx context.Context, find func([]*linkRange) ([]Ma
 	}
 }
 
-// ReadMatches returns the records of the first matches: at least one if there is any, and all unless they are large.
+// ReadMatches returns the records of the first matches: at least one if there is any, and all unless they are large or slow to read.
 func ReadMatches(ctx context.Context, matches []Match) ([]evidence.Record, error) {
 	page := matchPage{matches: matches, records: make([]evidence.Record, 0, len(matches))}
-	for !page.isFull() {
+	for startedAt := time.Now(); !page.isFull() && (len(page.records) == 0 || time.Since(startedAt) < MaxPageDuration); {
 		if err := acquireSlice(ctx); err != nil {
 			return nil, err
 		}

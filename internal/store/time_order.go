@@ -19,7 +19,7 @@ func newStepDeadline() stepDeadline { return stepDeadline(time.Now().Add(timesli
 
 func (d stepDeadline) hasPassed() bool { return time.Until(time.Time(d)) <= 0 }
 
-// FindMatches returns the first maxCount results of s, where maxCount >= 1.
+// FindMatches returns the first maxCount results of s, where maxCount >= 1. If s.IsOverdue afterwards, further results may follow fewer.
 //
 // Delivery order is close to time order, so a scan in the direction of the search soon has maxCount candidates.
 // The time index then names the few zones that can have an earlier result.
@@ -76,6 +76,7 @@ func (s *timeScan) addMatches(ctx context.Context) error {
 			slices.Reverse(rows)
 		}
 		err = s.readLinks(ctx, rows, func(found *row) bool {
+			s.list.applyDeadline()
 			window := s.list.getWindow()
 			return window.Earliest <= found.interval.Latest && found.interval.Latest <= window.Latest
 		})
