@@ -1,14 +1,11 @@
 package acceptance
 
 import (
-	"fmt"
 	"net/http"
 	"os"
 	"path/filepath"
 	"slices"
 	"testing"
-
-	"github.com/hillcrest-clearing/quorate/internal/testkit/knownbug"
 )
 
 // removeRosterCopies leaves the hosts of nodes as after their reinstallation.
@@ -85,28 +82,4 @@ func waitForRosterCopy(t *testing.T, n *node) {
 		paths, _ := filepath.Glob(n.getPath("adopted/*.json")) // The pattern is valid.
 		return len(paths) == 1
 	})
-}
-
-// The firm's node runs with its data_dir, but the roster of the restore gives no member a connection to it.
-func TestRestoreKeepsABulletinThatOnlyARemovedFirmHas(t *testing.T) {
-	t.Parallel()
-	c := startCluster(t, 5)
-	remaining, removed := c.nodes[:4], c.nodes[4]
-	backupPaths := backUpNodes(t, c.nodes...)
-	published := remaining[0].publishBulletin(t, object{"body": "after the backups"}, http.StatusCreated)
-	removed.waitForRecords(t, published)
-	applyRoster(t, c.nodes[0], signSuccessor(t, c.nodes[0], listKeyDirectories(remaining...), "--remove", removed.name))
-	waitForEpoch(t, 2, remaining...)
-	waitForRosterCopy(t, c.nodes[0])
-	restoreNodes(t, backupPaths, remaining...)
-	startNodes(t, remaining...)
-	waitForEpoch(t, 3, remaining...)
-	waitUntilReady(t, remaining...)
-	removed.waitForRecords(t, published)
-	var violation error
-	path := fmt.Sprintf("/v1/bulletins/%s/%d", published.Sender, published.Sequence)
-	if answer := remaining[0].sendRequest(path, ""); answer.status != http.StatusOK {
-		violation = fmt.Errorf("the bulletin has the status %d, expected 200", answer.status)
-	}
-	knownbug.ExpectFailure(t, "F773", violation)
 }

@@ -1,23 +1,36 @@
 # F773: a restore declares lost what only a removed firm has
 
-**Open.** Found by a model-run check of [the copies of the rosters](bug-K319-restore-undoes-a-roster-change.md), on five real nodes without a liar.
+Found by a model-run check of [the copies of the rosters](bug-K319-restore-undoes-a-roster-change.md), on five real nodes without a liar.
 
 **How it showed.** The group removed a firm, and was then restored. Only that firm had a backup, and its node ran and served the bulletins. The other four recovered without a wait, and answered 410 for all five.
 
-| The rosters of the restore | Result |
-| --- | --- |
-| A current `roster_file`, under the fourth release | Lost. |
-| An earlier `roster_file`, and `adopted/` | Lost. The copies have added this case. |
-| An earlier `roster_file` alone | Kept, but the firm is a member again. |
+**Cause.** A recovery waited for the members of the last roster, and took their denials for those of all holders. A removed key gets no peer connection.
+An idle node also ran no retention, so the firm's last period never reached its archive, and no step took its `data_dir`.
 
-**Cause.** A recovery waits for the members of the last roster, and fetches only from them. A removed key gets no peer connection.
+**Fix.** A voter prepares no recovery that loses bulletins of an epoch that a removed firm can have, unless `restore_without` names that firm. The status names it, and both steps.
+The node of a removed firm writes all its links to `archive_dir`, from which the members import them as any other file.
+
+The rule only withholds a vote, so it keeps each property of the model, which has no removals. No liar can start the wait: it needs links that every awaited member lacks, and which the recovery would otherwise declare lost.
+A loss in the open epoch, or a restore without a loss, waits for nothing new. The first version also waited for a lost opening entry, which has no bulletin: the firm had restarted after its backup.
 
 | Option | Why not |
 | --- | --- |
-| Await and ask former members | That needs connections for keys outside the roster, so a change of the peer protocol. Each restore would also wait for every firm that has ever left, and a firm that was removed for lying could block it. |
+| Ask former members | That needs connections for keys outside the roster, so a change of the peer protocol. A firm that was removed for lying could also block the restore. |
 | Omit a copy that removes a member | That is K319 again. |
+| Set `IsSearching`, which the fourth release obeys too | One member's own list would then block the group, although a peer has those links. |
+| Serve a declared loss when its proof appears | Cursors, ids and exports depend on the gap, and a stream that has passed it would silently lack the bulletin. |
+| Run all of retention at the idle node | It has no trusted time to end a period, and no peer for the review of release times. |
 
-Neither was built. The runbook now has a step for the firm's archive: with a copy in two members' archives, real nodes kept all 10 bulletins and the removal. No step takes its `data_dir`.
-The firm's node still serves its records.
+**Measured.** Five real nodes, 5,020 bulletins that only the removed firm's `data_dir` had, and 20 of them read at each member:
 
-**Test.** `TestRestoreKeepsABulletinThatOnlyARemovedFirmHas` is expected to fail.
+| Members that run the fourth release | Step | Result |
+| --- | --- | --- |
+| None, before the fix | None | No wait, and 410 for all. |
+| 0, 1 or 2 of 4 | Copy the archive | All are served. |
+| 0 or 2 of 4 | `restore_without` | The group recovers, with 410. |
+| 3 of 4 | None | No wait, and 410 for all, as under that release alone. |
+
+**Cost.** Such a restore needs one more step of the operators. A removed firm's files can have a later release time than a review would have found.
+
+**Tests.** `TestRestoreKeepsABulletinThatOnlyARemovedFirmHas` was marked, and expected a fetch without an operator. It now demands the wait, follows the status, and reads at all four members.
+`TestRestoreWithoutGivesUpWhatOnlyARemovedFirmHas`, `TestFormerHoldersAreTheRemovedMembersSinceTheFirstLoss`, `TestCopyAllLinksAwaitsNoReviewAndRemovesNoLink`.

@@ -99,13 +99,16 @@ func TestStatusNamesAGapBetweenRunningMembers(t *testing.T) {
 		{func(s *snapshot) { s.broadcast.AwaitedPeers, s.broadcast.IsSealed = []int{3}, true }, "awaiting_backups", gapAction},
 		{func(s *snapshot) { s.broadcast.UnprovenHolders, s.broadcast.IsSealed = []int{3}, true }, "epoch_closing", "restore_trusted"},
 		{func(s *snapshot) {
-			s.broadcast.AwaitedPeers, s.broadcast.SkippedPeers, s.peers[3].Reachable = []int{2, 3}, []int{1}, false
+			s.broadcast.AwaitedPeers, s.broadcast.SkippedNames, s.peers[3].Reachable = []int{2, 3}, []string{"node-1"}, false
 		}, "awaiting_backups", `restore_without = ["node-1", "node-3"]`},
 		{func(s *snapshot) {
 			s.broadcast.AwaitedPeers, s.broadcast.Blockers, s.broadcast.CaughtUp = []int{3}, []int{2}, false
 		}, "awaiting_backups", `restore_without = ["node-2"]`},
 		{func(s *snapshot) { s.broadcast.Blockers, s.broadcast.IsSealed = []int{2}, true }, "epoch_closing", `["node-2"]`},
 		{func(s *snapshot) { s.broadcast.Blockers, s.broadcast.CaughtUp = []int{2}, false }, "catching_up", `restore_without = ["node-2"]`},
+		{func(s *snapshot) {
+			s.broadcast.FormerHolders, s.broadcast.SkippedNames, s.broadcast.IsSealed = []string{"oak"}, []string{"elm"}, true
+		}, "epoch_closing", `restore_without = ["elm", "oak"]`},
 		{func(s *snapshot) { s.broadcast.MayAwaitOtherRelease, s.broadcast.IsSealed = true, true }, "epoch_closing", "at least 3 run"},
 		{func(s *snapshot) { s.broadcast.EarliestRecovery, s.broadcast.IsSealed = 1, true }, "epoch_closing", "No setting ends the wait"},
 		{func(s *snapshot) {

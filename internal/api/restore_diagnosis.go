@@ -13,10 +13,10 @@ import (
 const gapAction = "Wait while the delivered sequences of the members that are behind grow. If they do not, no running member can supply " +
 	"the next bulletins, which are skipped or damaged in the newest backup: see \"A backup with a gap\" in operations.md."
 
-// formatRestoreWithout returns the line of the configuration that adds members to the node's present setting.
-func (d *diagnoser) formatRestoreWithout(members []int) string {
+// formatRestoreWithout returns the line of the configuration that adds names to the node's present setting.
+func (d *diagnoser) formatRestoreWithout(names []string) string {
 	var quotedNames []string
-	for _, name := range d.listNames(slices.Compact(slices.Sorted(slices.Values(slices.Concat(d.state.broadcast.SkippedPeers, members))))) {
+	for _, name := range slices.Compact(slices.Sorted(slices.Values(slices.Concat(d.state.broadcast.SkippedNames, names)))) {
 		quotedNames = append(quotedNames, strconv.Quote(name))
 	}
 	return "restore_without = [" + strings.Join(quotedNames, ", ") + "]"
@@ -50,7 +50,7 @@ func (d *diagnoser) diagnoseRestore() bool {
 	case len(absent) > 0:
 		d.addMemberProblem(client.SeverityError, code, d.listNames(state.AwaitedPeers), awaitedMessage,
 			fmt.Sprintf("Start each of those nodes. If they cannot return now, set %s and restart. "+
-				"In a restore of the whole group, what only they have is then lost.", d.formatRestoreWithout(absent)))
+				"In a restore of the whole group, what only they have is then lost.", d.formatRestoreWithout(d.listNames(absent))))
 	case state.EarliestRecovery != 0:
 		d.addError(code, fmt.Sprintf("The recovery waits until %s: time sources were ahead during the last one.", state.EarliestRecovery),
 			"Keep the nodes running. No setting ends the wait, since an earlier recovery could issue a sequence twice.")
@@ -58,7 +58,13 @@ func (d *diagnoser) diagnoseRestore() bool {
 		d.addMemberProblem(client.SeverityError, code, d.listNames(state.Blockers),
 			"This node waits for %s. They are silent, still read their files, or claim links that they have not supplied.",
 			"Ask their operators, since an honest node can read a large archive for a long time. To continue without them, all others set "+
-				d.formatRestoreWithout(state.Blockers)+" and restart. What only those have is then lost.")
+				d.formatRestoreWithout(d.listNames(state.Blockers))+" and restart. What only those have is then lost.")
+	case len(state.FormerHolders) > 0:
+		d.addMemberProblem(client.SeverityError, code, state.FormerHolders,
+			"The restore waits for you: no member has some bulletins of a closed epoch, and the removed firms %s may have them.",
+			"To keep them, copy the epoch-* directories of such a firm's archive into the archives of f+1 members: "+
+				"see \"A removed firm\" in operations.md. To give up what is still missing, all members set "+
+				d.formatRestoreWithout(state.FormerHolders)+" and restart.")
 	case len(state.AwaitedPeers) > 0:
 		d.addMemberProblem(client.SeverityError, code, d.listNames(state.AwaitedPeers), awaitedMessage, "Those nodes run. "+gapAction)
 	case state.MayAwaitOtherRelease:

@@ -25,6 +25,7 @@ type recoveryDiagnosis struct {
 	// record is nil until the first ballot of a recovery.
 	record                  *statusRecord
 	blockers, lossClaimants []int
+	formerHolders           []string
 	awaitsOtherRelease      bool
 }
 
@@ -34,6 +35,9 @@ func (c *Closer) ListRecoveryBlockers() []int { return c.diagnosis.blockers }
 
 // ListLossClaimants returns the peers whose claims have kept links that this member lacks out of the last recovery that it has prepared.
 func (c *Closer) ListLossClaimants() []int { return c.diagnosis.lossClaimants }
+
+// ListFormerHolders returns the names of the removed members that the recovery awaits, since they may have links that all members lack.
+func (c *Closer) ListFormerHolders() []string { return c.diagnosis.formerHolders }
 
 // MayAwaitOtherRelease reports whether a recovery without blockers lasts, and gives up a lock or a prepared closing.
 // The previous release insists on both.
@@ -58,7 +62,8 @@ func (c *Closer) diagnoseRecovery(hasFloor bool) {
 		diagnosis.blockers = slices.Compact(blockers)
 		hasLocks := slices.ContainsFunc(c.senders, func(own senderLocks) bool { return len(own.Locks) > 0 })
 		abandonsState := hasLocks || c.report.Certificate != nil
-		diagnosis.awaitsOtherRelease = blockers == nil && hasFloor && abandonsState && !c.report.hasPreparedRecovery()
+		hasOtherCause := blockers != nil || diagnosis.formerHolders != nil || !hasFloor
+		diagnosis.awaitsOtherRelease = !hasOtherCause && abandonsState && !c.report.hasPreparedRecovery()
 	}
 	ranges := listRanges(c.peers[c.Self].status.MissingLinks)
 	diagnosis.record = &statusRecord{ranges: ranges, claimants: make([]map[int]bool, len(ranges)), isBlocking: map[int]bool{}}

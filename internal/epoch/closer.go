@@ -51,6 +51,8 @@ type Config struct {
 	GetPin func() evidence.Digest
 	// SkippedPeers are the members whose links a recovery or an upgrade gives up.
 	SkippedPeers []int
+	// SkippedNames has the names of the removed members whose links a recovery gives up. It may have others too.
+	SkippedNames []string
 	// ListMissingLinks returns the links of all epochs that the member lacks. If isBehind, those include all above its heads.
 	// They are in the order of evidence.CompareLosses, without overlaps. isSearching is true if that list may still shrink.
 	ListMissingLinks func(isBehind bool) (missing []evidence.Loss, isSearching bool)

@@ -84,7 +84,7 @@ func (c *Closer) computeRecovery() (_ evidence.Recovery, isKnown bool) {
 		return evidence.Recovery{}, false
 	}
 	losses, isKnown := c.computeLosses(own)
-	return evidence.Recovery{SequenceFloor: floor, Losses: losses}, isKnown
+	return evidence.Recovery{SequenceFloor: floor, Losses: losses}, isKnown && c.listFormerHolders(losses) == nil
 }
 
 // computeFloor returns the start of the ballot in microseconds. isValid is false if a lost sequence may exceed that.
@@ -103,7 +103,8 @@ func (c *Closer) isNearLastFloor(floor uint64) bool {
 func (c *Closer) prepareRecovery() {
 	floor, hasFloor := c.computeFloor()
 	c.hasPostdatedLinks = c.isNearLastFloor(floor) && c.HasPostdatedLinks()
-	c.computeRecovery() // It starts the fetches for the bounds of the losses.
+	recovery, _ := c.computeRecovery() // It starts the fetches for the bounds of the losses.
+	c.diagnosis.formerHolders = c.listFormerHolders(recovery.Losses)
 	c.diagnoseRecovery(hasFloor)
 }
 

@@ -73,7 +73,8 @@ func newCloserDriver(node *Node, part *history.Part) *closerDriver {
 	key := node.settings.NodeKey
 	config := epoch.Config{RosterFile: part.File, Self: node.self, Signer: key, Lottery: election.NewLottery(node.roster, node.self, key)}
 	config.GetPin = node.pinLogs[node.roster.Epoch].GetRoot
-	config.SkippedPeers, config.FindLinkBounds = node.listSkippedPeers(), d.lossBounds.findLinkBounds
+	config.SkippedPeers, config.SkippedNames = node.listSkippedPeers(), node.settings.RestoreWithout
+	config.FindLinkBounds = d.lossBounds.findLinkBounds
 	config.ListMissingLinks = func(isBehind bool) ([]evidence.Loss, bool) {
 		isPending := node.repairs.RequestAdoption()
 		missing, isProvisional := reconfig.ListMissingLinks(node.history, isBehind, !node.repairs.HasCheckedLinks())
@@ -291,7 +292,7 @@ func (d *closerDriver) runTick() (isStored bool) {
 		closer.Tick(now, chains)
 		d.recoveryWaits.Store(&RestoreWaits{
 			Blockers: closer.ListRecoveryBlockers(), MayAwaitOtherRelease: closer.MayAwaitOtherRelease(),
-			EarliestRecovery: closer.GetEarliestRecovery(),
+			EarliestRecovery: closer.GetEarliestRecovery(), FormerHolders: closer.ListFormerHolders(),
 		})
 		d.node.logChangedMembers(&d.awaitedMembers, closer.ListAwaitedMembers(), "a faulty sender has signed conflicting ready entries: "+
 			"if the upgrade does not end, start these members, or name them in restore_without")

@@ -237,6 +237,8 @@ func (n *Node) run(ctx context.Context) error {
 			n.runFileChecks, n.runScrubs, n.closer.runTicks, n.queries.supplier.serveFetches, n.backfiller.runTasks,
 			n.conflicts.runQueries, n.conflicts.supplier.serveFetches,
 			n.equivocations.runGossip, n.runAddressQueries, n.successors.completeSurvey)
+	} else if n.isRemoved() {
+		tasks = append(tasks, n.runFinalCopies)
 	}
 	for _, run := range tasks {
 		group.Go(func() error {

@@ -8,8 +8,10 @@ import (
 
 // RestoreWaits is what keeps a restore from ending, apart from absent members. Each wait prevents a loss or a fork.
 type RestoreWaits struct {
-	// SkippedPeers are the members of restore_without.
-	SkippedPeers []int
+	// SkippedNames is restore_without, which may name removed members.
+	SkippedNames []string
+	// FormerHolders are the names of the removed members that may have links that all members lack.
+	FormerHolders []string
 	// Blockers are the members that withhold their part of a recovery, or links that they may have.
 	Blockers []int
 	// LaterRecoveryPeers are the members that have adopted a later recovery without this node's epoch, if they are too few.
@@ -25,7 +27,7 @@ func (n *Node) getRestoreWaits() (waits RestoreWaits) {
 		waits = *recovery
 	}
 	waits.Blockers = slices.Concat(waits.Blockers, n.repairs.ListBlockers(), n.closer.lossBounds.listFailedHolders())
-	waits.Blockers, waits.SkippedPeers = slices.Compact(slices.Sorted(slices.Values(waits.Blockers))), n.listSkippedPeers()
+	waits.Blockers, waits.SkippedNames = slices.Compact(slices.Sorted(slices.Values(waits.Blockers))), n.settings.RestoreWithout
 	for peer := range n.successors.hasLaterRecovery {
 		if n.successors.hasLaterRecovery[peer].Load() && !n.network.IsReachable(peer) {
 			waits.LaterRecoveryPeers = append(waits.LaterRecoveryPeers, peer)

@@ -43,6 +43,20 @@ func (n *Node) runRetention(ctx context.Context) {
 	})
 }
 
+// isRemoved reports whether the firm has left the group. A member whose key is merely outdated has not.
+func (n *Node) isRemoved() bool {
+	adopted := n.history.GetLastPart().File.Roster
+	_, isMember := adopted.FindMember(n.roster.Members[n.self].Name)
+	return n.roster.Epoch < adopted.Epoch && !isMember
+}
+
+// runFinalCopies completes the archive of a removed firm. A restored group can take its bulletins only from those files.
+func (n *Node) runFinalCopies(ctx context.Context) {
+	n.newMaintenanceRunner().RunSteps(ctx, "archive_dir lacks bulletins: the node tries again each second", func(part *history.Part) error {
+		return part.Store.CopyAllLinks(ctx)
+	})
+}
+
 // runFileChecks finds missing and truncated files. The store then fails until it is recovered, which starts their repair.
 // It also frees the buffers of finished stores.
 func (n *Node) runFileChecks(ctx context.Context) {

@@ -25,6 +25,8 @@ type archiver struct {
 	fetch  FetchFunc
 	// isDetached is true if the store has no writer. writer then only holds the last checkpoint, which no other goroutine uses.
 	isDetached bool
+	// skipsReview is true if no review of release times will follow, so no copy waits for one.
+	skipsReview bool
 	// copyCertificates is not nil in reviewCopy. It has the certificate of each reviewed link, by the digest of its ready entry.
 	copyCertificates map[evidence.Digest]*evidence.Certificate
 	// probedCount is the number of periods in which findSuppliedLink has searched.

@@ -62,7 +62,7 @@ func (r *archiver) findUnreviewedTime(ctx context.Context, firstOrdinal uint64, 
 	if r.isDetached {
 		unreviewed.First = max(unreviewed.First, r.store.detachedReview.endOrdinal)
 	}
-	if !r.store.retention.WaitsForReview || unreviewed.First >= unreviewed.End {
+	if !r.store.retention.WaitsForReview || r.skipsReview || unreviewed.First >= unreviewed.End {
 		return math.MaxInt64
 	}
 	first, err := readOwnArchive(r, func(a *archive) (*row, error) { return a.readRow(unreviewed.First) })
