@@ -32,3 +32,6 @@ An honest relay confirms links in order, however congested it is, so the bandwid
 **Limit,** by reading. A relay that always has a block in flight, and has no link at all delivered, still gets the long delay. So does a link that most voters lack.
 
 **Test.** `TestMembersOnSlowLinksStayLiveIfTheRelayIgnoresACertifiedLink` in `sim`, with an idle relay and a busy one.
+
+**Marked test (K330).** `TestMembersOnSlowLinksStayLiveIfTheRelayAlwaysHasABlockInFlight` confirms the first limit. The relay repeats the confirmation of a delivered link, holds each certificate, and no honest member publishes.
+With a hold of 0.2 to 1.2 s, an honest member is not current for 17.9 of 20 s, and the relay keeps its term. With 0.1 s, or an idle relay, all stay current.

@@ -51,3 +51,6 @@ A relay that spends cycles on useless blocks is judged only by the senders' step
 Under `reject-victims` most blocks need two certificates, and the victims' witnesses replace honest relays. Bursts, and the discarded entries of a sender whose retries are used up, are unchanged.
 
 **Tests.** `TestPausesOfNeededVotersReplaceNoRelay`, `stalls_test.go` and `TestLapseOfTimeExcusesNoRelayThatSendsNothing` in `election`, and the scenarios `silent-and-pauses` and `byzantine-imitate-pauses`.
+
+**Marked test (K329).** In `TestFaultyMembersEndNoHonestTermAtAShortStall`, a pause of 50 ms at one voter ends an honest term while 20 of 61 members withhold their votes, and not while they vote.
+With one seed, 35 ms sufficed and 30 did not, with or without their complaints. Bursts, the start of a flood (K314, K315) and liars beside crashes (K313) have no test: the first, K313 and K314 were not traced, and K315 needs 301 members.

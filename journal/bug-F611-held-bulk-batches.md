@@ -47,3 +47,5 @@ Messages and formats are unchanged. Faulty senders that can make their own bulk 
 `TestRelayThatHoldsBulkBatchesIsReplaced` has six such relays in a row. `TestBulkFlightIsLateUnlessTheBlocksAreFull` and
 `TestRelayWithAFullBulkClassIsNotBlamed` protect honest relays, and `TestOmittedBulkEndsOnlyAFewMatureTermsBeyondTheBudget` bounds the changes.
 `TestBatchesOfEverySizeTimeTheRelay` replaces a test that required a bulk batch to be untimed.
+
+The marked test is `TestRelayThatHoldsBulkBatchesAtMostDoublesTheLatency`. One held batch of the busiest sender raises the p99 of the next 0.6 s from 27 ms to 252 to 272 ms, with four seeds. It does not cover the 429s with longer cycles.

@@ -15,3 +15,6 @@ Each row has eight seeds. Both attempts were undone, since they deliver less and
 | Gives that batch the turn in two blocks of three | 0 | 9.7 s | 16,100 | 1.3 |
 
 **Untried.** A sender that signs no second bulk batch while the relay's last block is overdue would leave those requests refusable.
+
+**Marked test.** `TestOverloadedLinksRefuseRequestsBeforeTheyTimeOut` has 25 members on links of 4 MB/s, and the busiest sender signs six bulk batches as they slow down. Four of six seeds then have a request above 10 s,
+and two without those batches. The test tries up to 16. With 61 members and 7 MB/s three of six seeds have one either way, at about four times the cost.

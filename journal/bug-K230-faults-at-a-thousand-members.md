@@ -84,3 +84,9 @@ Once the queue is at its target, a fetch skips the busy senders, and each link o
 
 The queue's peak was 49 to 56 MiB in all. **Not built.** The test assumes that the rate of fetches does not depend on their size, which only separate machines can show.
 A reply above 1 MiB also waits for the receive budget that faulty peers can hold (F132).
+
+## No marked test for the liars
+
+`go test ./internal/testkit/sim -run TestLatencyOnSeparateMachines -members 301 -faulty 100` takes 150 s of processor time, which is too long for a regular test. It fails with seed 0: the p99 is 1.5 s against a limit of 0.8 s,
+and in the measured second no bulletin reaches every honest sender. That was not traced. With 101 members and 33 liars the p99 is 56 ms over 5 s, so a smaller group does not show it.
+The model `TestLargeGroupMemberCatchesUpUnderLoad` has the label K308.

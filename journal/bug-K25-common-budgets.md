@@ -106,3 +106,6 @@ A failed read fails the writer, and the recovery reads the lock from the log.
 **Review of the tests.** A tester found that `TestLocksFitOneMemoryLimitUntilTheirDelivery` wrote 4.7 GiB, and `TestAbandonedLinksShareOneMemoryLimit` 3.1 GiB. Their largest groups now need `-lock-all-senders`,
 and each case writes about 1 GiB. Two tests of the limit now also require that the node keeps every lock. A group of 61 on one core lost its time as release 97a26c95 did, and both published within 5 s of getting their cores back.
 With 8.3 cores, `byzantine-abandon-locks.toml` then passed once at 61 members and 300 bulletins/s: every publish got 201, and no node exceeded 182 MiB.
+
+**Marked test.** In `TestLocksFitTheMemoryLimitWhileTheDiskIsFull`, a node of 301 without a scratch file retains 347 MiB for 64 faulty senders, and took 542 MiB for 100. A lagging node of 61 took 261 MiB for 59 senders.
+The sum of all buffers still has no test: the simulator has no transport buffers, and shares messages between its hosts.

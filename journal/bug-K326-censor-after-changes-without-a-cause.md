@@ -12,3 +12,5 @@ only those senders are charged. The faulty members cannot spend the budget of an
 **Cost.** Faulty senders that can frame a relay end up to four further terms with each quarter of the witnesses. A censor of at most `f/2` senders can still keep its term for 10 s, in which they relay for themselves.
 
 **Tests.** `TestCensorOfManySendersIsReplacedAfterChangesWithoutACause` and `TestManyOmittedSendersEndOnlyAFewTermsBeyondTheBudget`.
+
+**Marked test.** `TestCensorOfFewSendersIsReplacedAfterChangesWithoutACause` shows what remains: after five changes, a censor of 10 senders of 61 still has its term after 2 s. Without them it is replaced.

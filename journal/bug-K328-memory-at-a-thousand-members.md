@@ -14,3 +14,5 @@ On one machine the median node has 100 MiB, and the only large ones were [rejoin
 | Claims, survey replies and reported heights | 8 MB each | The same | Calculated |
 
 The first two rows remove up to 170 MiB of live heap. No group of 1,000 has run with them, so the bug is not shown to be fixed.
+
+**No marked test.** Without a cause there is no trigger to reproduce. The simulator shares certificates between its hosts and has no TLS buffers, so only a real group of 1,000 can measure this.
