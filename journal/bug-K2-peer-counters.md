@@ -22,7 +22,7 @@ After a real fault of the counter the rule holds wrongly until the next pongs, w
 **Cost.** One sort of `n` durations in each `max_round_age`, and 48 bytes for each member. A freeze of `n-f` machines under sources that then widen equals this lie.
 The group used to resume after it, and now refuses until the bound has widened, or a reset.
 
-**What remains.** The bound widens by the drift allowance and one round trip in each period. A lie of 0.4 s that was held was believed after 7 to 12 minutes in place of 22 to 82 s, with round trips of about 0.3 ms.
+**What remained,** until [the next fix](#only-a-proven-change-adds-up). The bound widens by the drift allowance and one round trip in each period. A lie of 0.4 s that was held was believed after 7 to 12 minutes in place of 22 to 82 s, with round trips of about 0.3 ms.
 So errors still add up, at 0.6 to 1 ms a second, where a common drift already achieves 0.4. With round trips of 40 ms, 30 s suffice. The comparison also starts anew if more than `f` peers give no measurement for a repair delay.
 
 No rule removes the round trip's part. With `d` as the delay in each direction:
@@ -38,4 +38,31 @@ By calculation the marked test's lie of 0.4 s would still pass: 300 ms from the 
 **Also seen.** With round trips of 40 ms, freezes in turn under sources of ±220 ms that then narrow together caused a refusal of over 20 s in 3 of 600 seeds. The same number failed without the fix. It is [since fixed](bug-F695-freezes-in-turn-under-wide-sources.md).
 
 **Tests.** `TestSlowRepeatedLiesDoNotAddUp` and `TestCoveredLieIsRefusedUntilItsRepair` fail without the rule, and `TestFreezesInTurnUnderWideSourcesCauseNoLastingRefusal` without the widening.
-`TestCoveredLieIsRefusedOnSlowLinks` is expected to fail.
+
+## Only a proven change adds up
+
+The pair of runs above shows that no node can serve in run A and refuse in run B. It does not show that a node must serve: a refusal is allowed where it cannot be sure, and a wrong answer is not. So it now refuses in both.
+
+**Fix.** For each peer the node keeps one offset, and moves it only as far as a measurement forces it. The second envelope widens by the sum of those moves. With correct counters that is their real difference in rate, whatever the delays.
+A period with a proven step counts in full as before. So do the current period and the two before an adopted estimate, but those three round trips do not add up. The envelope only causes disputes, so a narrower one can add refusals and no answer.
+
+The shortest of 10, 30, 100, 200, 400 and 800 s of wide sources after which four simulated members believed a lie of 0.4 s:
+
+| Round trip | 10 ms | 40 ms | 80 ms |
+| --- | --- | --- | --- |
+| Before | 100 s | 10 s | 10 s |
+| Now | None | 800 s | 400 s |
+
+By then the drift allowance and three round trips cover the lie, which is the case of [a common drift](bug-K2-undetectable-lies.md).
+
+**Cost.** 16 bytes for each member. Freezes in turn that are each below the round trip, and together above three, can now cause a dispute. Eight turns of 0.2 to 60 ms under precise sources caused no refusal after their end, in 48 runs.
+Under wide sources, 7 of 48 runs had one, the same seven as without this fix: see [F855](bug-F855-short-freezes-in-turn-on-slow-links.md).
+
+**Still open.** The comparison starts anew when more than `f` peers give no measurement for a repair delay, or their round trips exceed `max_reading_width`. Each such gap admits one more lie of up to a reading's width. For a gap of `n/f` repair delays, these runs are equal at every node:
+
+- **Run A.** The sources widen by `d`, and a partition separates all members. Meanwhile they freeze in turn for `d`, `f` at a time and a repair delay apart. After the partition, `f+1` sources give the true time precisely.
+- **Run B.** The same, but no machine freezes, the partition is shorter by `d`, and those sources are ahead by `d`.
+
+A node could refuse in both here too, if it kept the envelope across a gap after which the offsets are unchanged. That was not built. Each refusal in run A would last until the drift allowance covers `d`, and a restart of a peer, which has a new counter, would leave the same gap.
+
+**Tests.** `TestCoveredLieIsRefusedOnSlowLinks` failed before in all four cases. `TestCoveredLieIsRefusedAfterAPartition` is expected to fail.

@@ -17,13 +17,22 @@ type peerCounter struct {
 	isContinuous bool
 	// steppedUntil is MaxRoundAge after a measurement last missed the previous one by more than the drift bound.
 	steppedUntil time.Duration
+	// position is the offset in newest that is nearest to its previous value. provenChange sums its changes in this period, so
+	// no delay of messages adds to it. After a step it is evidence.MaxCounter, since the delays may hide a part of that.
+	position, provenChange time.Duration
 }
+
+// getMaxChange bounds the change of the offset in this period.
+func (c *peerCounter) getMaxChange() time.Duration { return c.hull.high - c.hull.low }
+
+func (c *peerCounter) getProvenChange() time.Duration { return min(c.provenChange, c.getMaxChange()) }
 
 // counterComparison carries the time forward on n-f counters. So it outlasts a fault of this node's counter, unlike the envelope.
 type counterComparison struct {
-	// estimate is zero, or the intersection of the adopted estimates, widened by the change of each period since.
+	// estimate is zero, or the intersection of the adopted estimates, widened by the proven change of each period since.
+	// The sum of the maximal changes would admit a lie of one round trip in each period.
 	estimate Estimate
-	// changes are the results of computeCounterChange for the two periods before the one that ends at periodEndsAt.
+	// changes are the maximal changes of the two periods before the one that ends at periodEndsAt.
 	changes      [2]time.Duration
 	periodEndsAt time.Duration
 }
@@ -45,9 +54,11 @@ func (n *Node) recordPeerCounter(peer int, counterID uint64, first, last, sentAt
 	// A fault between sentAt and now can invert the two bounds.
 	counter.newest = offsetRange{low: min(first-sentAt, last-now), high: max(first-sentAt, last-now)}
 	counter.hull = offsetRange{low: min(counter.hull.low, counter.newest.low), high: max(counter.hull.high, counter.newest.high)}
+	counter.position = min(max(counter.position, counter.newest.low), counter.newest.high)
+	counter.provenChange = min(counter.provenChange+(counter.position-previous.position).Abs(), evidence.MaxCounter)
 	gap := max(counter.newest.low-previous.newest.high, previous.newest.low-counter.newest.high, (last-now)-(first-sentAt))
 	if counter.isContinuous && gap > 2*n.config.Drift.computeError(now-min(sentAt, previous.measuredAt)) {
-		counter.steppedUntil = now + n.config.MaxRoundAge
+		counter.steppedUntil, counter.provenChange = now+n.config.MaxRoundAge, evidence.MaxCounter
 	}
 }
 
@@ -57,7 +68,7 @@ func (n *Node) widenAfterCounterStep(now time.Duration) {
 	stepCount, maxStep := 0, time.Duration(0)
 	for index := range n.members {
 		if counter := &n.members[index].counter; now < counter.steppedUntil {
-			stepCount, maxStep = stepCount+1, max(maxStep, counter.hull.high-counter.hull.low)
+			stepCount, maxStep = stepCount+1, max(maxStep, counter.getMaxChange())
 		}
 	}
 	// A member in holdover already keeps both explanations.
@@ -84,13 +95,13 @@ func (n *Node) recordAnchorCounters(round *evidence.Round, session *session, now
 	}
 }
 
-// computeCounterChange bounds how far this node's counter has moved against the peers' in the current period, or returns
+// computeCounterChange returns how far this node's counter has moved against the peers' in the current period, by getChange, or
 // evidence.MaxCounter. It omits the f greatest changes: a fault shows at 2f+1 correct peers within two periods, and so at f+1 in one.
-func (n *Node) computeCounterChange(now time.Duration) time.Duration {
+func (n *Node) computeCounterChange(getChange func(*peerCounter) time.Duration, now time.Duration) time.Duration {
 	var changes []time.Duration
 	for index := range n.members {
 		if counter := &n.members[index].counter; counter.isContinuous && now-counter.measuredAt < n.timing.pongLifetime {
-			changes = append(changes, counter.hull.high-counter.hull.low)
+			changes = append(changes, getChange(counter))
 		}
 	}
 	slices.Sort(changes)
@@ -107,16 +118,16 @@ func (n *Node) advanceCounterComparison(now time.Duration) {
 	if n.widenAfterCounterStep(now); now < comparison.periodEndsAt {
 		return
 	}
-	change := n.computeCounterChange(now)
+	change := n.computeCounterChange((*peerCounter).getMaxChange, now)
 	if change == evidence.MaxCounter {
 		comparison.estimate = Estimate{}
 	} else if comparison.estimate != (Estimate{}) {
-		comparison.estimate = widenEstimate(comparison.estimate, change)
+		comparison.estimate = widenEstimate(comparison.estimate, n.computeCounterChange((*peerCounter).getProvenChange, now))
 	}
 	comparison.changes, comparison.periodEndsAt = [2]time.Duration{comparison.changes[1], change}, now+n.config.MaxRoundAge
 	for index := range n.members {
 		counter := &n.members[index].counter
-		counter.hull, counter.isContinuous = counter.newest, counter.counterID != 0
+		counter.hull, counter.provenChange, counter.isContinuous = counter.newest, 0, counter.counterID != 0
 	}
 }
 
@@ -130,5 +141,5 @@ func (c *counterComparison) addEstimate(estimate Estimate, now time.Duration, dr
 func (n *Node) excludesCounterFault(offered evidence.Interval, now time.Duration) bool {
 	estimate := n.comparison.estimate
 	return estimate != Estimate{} && n.trusted.leapRange == 0 &&
-		computeGap(estimate.Project(now, n.config.Drift), offered) > n.computeCounterChange(now)
+		computeGap(estimate.Project(now, n.config.Drift), offered) > n.computeCounterChange((*peerCounter).getMaxChange, now)
 }

@@ -69,13 +69,34 @@ func TestCoveredLieIsRefusedUntilItsRepair(t *testing.T) {
 	}
 }
 
-// Each round trip leaves room for freezes in turn, and their sum for the lie.
-func TestCoveredLieIsRefusedOnSlowLinks(t *testing.T) {
-	s := startGroupWithSources(t, 4, 1, narrowSource)
+// startGroupWithRoundTrip returns a group whose comparison of counters has run for some periods.
+func startGroupWithRoundTrip(t *testing.T, memberCount int, seed uint64, roundTrip time.Duration) *simulation {
+	t.Helper()
+	s := startGroupWithSources(t, memberCount, seed, narrowSource)
 	for _, host := range s.hosts {
-		host.extraDelay = 10 * time.Millisecond
+		host.extraDelay = roundTrip / 4
 	}
 	s.runForDuration(4 * repairDelay)
+	return s
+}
+
+// Each round trip leaves room for freezes in turn, and their sum for the lie. No measurement shows one.
+func TestCoveredLieIsRefusedOnSlowLinks(t *testing.T) {
+	for _, memberCount := range []int{4, 7} {
+		for _, wideTime := range []time.Duration{30 * time.Second, 200 * time.Second} {
+			if err := startGroupWithRoundTrip(t, memberCount, 1, 40*time.Millisecond).tellCoveredLie(wideTime, 10*time.Second); err != nil {
+				t.Errorf("%d members, sources wide for %s: %v", memberCount, wideTime, err)
+			}
+		}
+	}
+}
+
+// Without measurements, the comparison of counters starts anew.
+func TestCoveredLieIsRefusedAfterAPartition(t *testing.T) {
+	s := startGroupWithSources(t, 4, 1, narrowSource)
+	s.runForDuration(4 * repairDelay)
+	s.scheduleEvent(repairDelay, func() { s.sides = []int{0, 1, 2, 3}; s.updateConnections() })
+	s.scheduleEvent(3*repairDelay, func() { clear(s.sides); s.updateConnections() })
 	knownbug.ExpectFailure(t, "K2", s.tellCoveredLie(30*time.Second, 10*time.Second))
 }
 
@@ -95,6 +116,27 @@ func TestFreezesInTurnAreNoCommonJumpOfSourcesThatNarrowAtOnce(t *testing.T) {
 		}
 		runFreezesInTurn(s, 20*time.Millisecond)
 	}
+}
+
+// No pong shows a step below the round trip, so the sources seem to jump together when they narrow.
+func TestShortFreezesInTurnOnSlowLinksCauseNoLastingRefusal(t *testing.T) {
+	const length = 30 * time.Millisecond
+	s := startGroupWithRoundTrip(t, 4, 0, 40*time.Millisecond)
+	setSources(s.hosts, sourceState{offset: -200 * time.Millisecond, claimedError: 220 * time.Millisecond})
+	setFaulty(s.hosts, true)
+	s.runForDuration(repairDelay)
+	for index := range 8 * len(s.hosts) {
+		s.hosts[index%len(s.hosts)].freezeProcess(length)
+		s.runForDuration(length + 3*time.Second)
+	}
+	setSources(s.hosts, narrowSource)
+	s.runForDuration(2 * repairDelay)
+	setFaulty(s.hosts, false)
+	var violation error
+	if lastRefusal := s.measureLastRefusal(time.Minute); lastRefusal > repairDelay {
+		violation = fmt.Errorf("the last refusal is after %s, expected at most %s", lastRefusal, repairDelay)
+	}
+	knownbug.ExpectFailure(t, "F855", violation)
 }
 
 // runFreezesInTurn uses sources that cover the freeze with errorMargin to spare.
