@@ -65,20 +65,26 @@ func TestRestoreEndsAlthoughAnOfferedCheckpointHasNoSupplier(t *testing.T) {
 	c.waitForRecovery(older, offerer, empty)
 }
 
+// startPeersWithDamagedLink starts members 0 to 2 with all links, of which that with the id "damaged" is damaged.
+func (c *closedCluster) startPeersWithDamagedLink() {
+	c.t.Helper()
+	for _, host := range c.hosts[:3] {
+		c.restoreDisk(host, len(c.links))
+		c.storeDamagedLinks(host, nil, "damaged")
+		c.startNode(host)
+	}
+	for _, host := range c.hosts[:3] {
+		c.waitUntil("that the peers have caught up", func() bool { return host.GetHealth().CaughtUp })
+	}
+}
+
 func TestNodeOnANewDiskCatchesUpWithoutTheLastLinkOfAClosedEpoch(t *testing.T) {
 	t.Parallel()
 	for _, catchUpLimit := range []uint64{math.MaxUint32, 1} {
 		t.Run(fmt.Sprint("catch_up_limit ", catchUpLimit), func(t *testing.T) {
 			t.Parallel()
 			c := newClosedCluster(t, "damaged")
-			for _, host := range c.hosts[:3] {
-				c.restoreDisk(host, len(c.links))
-				c.storeDamagedLinks(host, nil, "damaged")
-				c.startNode(host)
-			}
-			for _, host := range c.hosts[:3] {
-				c.waitUntil("that the peers have caught up", func() bool { return host.GetHealth().CaughtUp })
-			}
+			c.startPeersWithDamagedLink()
 			empty := c.hosts[3]
 			empty.settings.FetchesHistory, empty.settings.CatchUpLimit = true, catchUpLimit
 			c.startNode(empty)

@@ -32,14 +32,7 @@ func startNewDiskBelowLostLink(t *testing.T, isConfirmed bool) (_ *closedCluster
 	for _, host := range c.hosts {
 		host.settings.RosterFile, host.settings.Roster = adopted, adopted.Roster
 	}
-	for _, host := range c.hosts[:3] {
-		c.restoreDisk(host, len(c.links))
-		c.storeDamagedLinks(host, nil, "damaged")
-		c.startNode(host)
-	}
-	for _, host := range c.hosts[:3] {
-		c.waitUntil("that the peers have caught up", func() bool { return host.GetHealth().CaughtUp })
-	}
+	c.startPeersWithDamagedLink()
 	empty = c.hosts[3]
 	empty.settings.FetchesHistory, empty.settings.CatchUpLimit = true, math.MaxUint32
 	c.startNode(empty)
