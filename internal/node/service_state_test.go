@@ -5,6 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"path/filepath"
+	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -12,6 +14,7 @@ import (
 	"github.com/hillcrest-clearing/quorate/internal/nodeerror"
 	"github.com/hillcrest-clearing/quorate/internal/store"
 	"github.com/hillcrest-clearing/quorate/internal/transport"
+	"github.com/hillcrest-clearing/quorate/internal/wire"
 )
 
 func (c *cluster) waitForServiceState(observed *host, expected transport.ServiceState) {
@@ -53,6 +56,34 @@ func TestMemberWithStalledDiskRefusesPublishesUntilItsDiskReturns(t *testing.T) 
 	})
 	stalled.isDiskStalled.Store(false)
 	c.waitForServiceState(stalled, transport.StateServing)
+	c.publishBulletins(stalled, "after the stall")
+}
+
+func TestMemberWithStalledDiskServesTimeAtItsLimitOfUnsyncedBytes(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 4)
+	sender, stalled := c.hosts[0], c.hosts[3]
+	defer stalled.isDiskStalled.Store(false)
+	c.waitUntilReady(stalled)
+	stalled.isDiskStalled.Store(true)
+	report := []evidence.Content{{Body: make([]byte, evidence.MaxBodySize)}}
+	c.waitUntil("that the member exceeds maxUnsyncedBytes", func() bool {
+		_, _ = sender.Publish(t.Context(), slices.Repeat(report, 4)) // A refusal only delays the condition.
+		return stalled.driver.unsyncedBytes.Load() > maxUnsyncedBytes
+	})
+	// A connection handles one message at a time, so its time messages would wait behind this one.
+	var isHandled atomic.Bool
+	go func() {
+		isHandled.Store(stalled.inboxes.processMessage(sender.self, wire.Append(nil, &wire.Supply{Purpose: wire.PurposePush})) == nil)
+	}()
+	c.waitUntil("that the member handles a bulk message", isHandled.Load)
+	lastSequence := c.publishBulletins(sender, "during the stall")[0].Sequence
+	c.waitUntil("that the member serves the time of a new round", func() bool {
+		_, err := stalled.timekeeper.WaitForFreshTime(t.Context())
+		return err == nil
+	})
+	stalled.isDiskStalled.Store(false)
+	c.waitUntil("that the member catches up", func() bool { return stalled.store.GetHeads()[sender.self].LastSequence >= lastSequence })
 	c.publishBulletins(stalled, "after the stall")
 }
 
