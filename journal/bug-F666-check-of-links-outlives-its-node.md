@@ -8,6 +8,6 @@ Found by a tester, on real processes: in 2 of 48 random restores with damaged ar
 A pass is incomplete once its context has ended, and `wait.ForCondition` returns true for a condition that holds, whatever the context. So the loop repeated the pass at once and for good.
 Any pass that a recovery or SIGTERM interrupts does that. [F665's fix](bug-F665-missing-file-is-claimed.md) made it likely for small histories too, and its repeats had no pause.
 
-**Fix.** The loop waits a second after an incomplete pass, and ends with its context. A follower's copy of checkpoints had the same loop, which spun at its exit until it was no longer live. That has no test of its own.
+**Fix.** The loop waits a second after an incomplete pass, and ends with its context. A follower's copy of checkpoints had the same loop, which spun at its exit until it was no longer live.
 
-**Test.** `TestIncompleteCheckOfLinksEndsWithItsContext`.
+**Tests.** `TestIncompleteCheckOfLinksEndsWithItsContext`, and `TestCheckpointCopiesOfALiveFollowerEndWithTheirContext`, which counts 1,002 reads of the counter with the follower's fix undone.
