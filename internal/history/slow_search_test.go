@@ -1,6 +1,9 @@
 package history
 
 import (
+	"context"
+	"errors"
+	"fmt"
 	"path/filepath"
 	"strings"
 	"sync/atomic"
@@ -12,8 +15,13 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/hillcrest-clearing/quorate/client"
+	"github.com/hillcrest-clearing/quorate/evidence"
 	"github.com/hillcrest-clearing/quorate/internal/store"
+	"github.com/hillcrest-clearing/quorate/internal/testkit/knownbug"
 )
+
+// clientTimeout is how long the clients wait for a page.
+const clientTimeout = 2 * time.Minute
 
 // openSlowHistory returns a node at which each read of a link takes 3 s, while isSlow is set.
 func (r *randomHistory) openSlowHistory(t *testing.T, isSlow *atomic.Bool) *History {
@@ -27,7 +35,6 @@ func (r *randomHistory) openSlowHistory(t *testing.T, isSlow *atomic.Bool) *Hist
 }
 
 func TestPagesInTimeOrderOfASlowArchiveEndWithinTheTimeoutOfClients(t *testing.T) {
-	const clientTimeout = 2 * time.Minute
 	for name, query := range map[string]*client.Query{
 		"ascending":                 {Order: client.OrderTime, PageSize: 1000},
 		"descending":                {Order: client.OrderTimeDescending, TopicPrefix: "halt", PageSize: 1000},
@@ -82,5 +89,60 @@ func TestSlowSearchesMatchBruteForceDuringDeliveriesAndRecoveries(t *testing.T) 
 			query := r.drawQuery()
 			requireValue(0, checkSearch(t, query, convertQuery(nodes[0], query), r.records, changeAndSelectNode))
 		}
+	})
+}
+
+// openSlowHalts returns a slow node whose member has published each of ids in a link of its own, with a price of the key XYZ.
+func openSlowHalts(t *testing.T) (h *History, ids []string) {
+	t.Helper()
+	r, isSlow := newRandomHistory(6), new(atomic.Bool)
+	last := len(r.epochs) - 1
+	epoch := r.epochs[last]
+	member, _ := epoch.FindMember("node-1")
+	for index := range 60 {
+		ids = append(ids, fmt.Sprint("halt-", index))
+		halt := evidence.Content{ID: ids[index], Topic: "halt"}
+		price := evidence.Content{Topic: "price", Headers: map[string]string{evidence.KeyHeader: "XYZ"}}
+		batch := epoch.SignBatch(member, r.heads[member], r.time, halt, price)
+		r.links[last] = append(r.links[last], epoch.Deliver(r.heads, r.time, batch)...)
+	}
+	h = r.openSlowHistory(t, isSlow)
+	isSlow.Store(true)
+	t.Cleanup(func() { isSlow.Store(false) })
+	return h, ids
+}
+
+func TestRetriesOfALookupOfKnownIDsInASlowArchiveEnd(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		const publishTimeout = 10 * time.Second
+		h, ids := openSlowHalts(t)
+		var err error
+		for range ids {
+			ctx, cancel := context.WithTimeout(t.Context(), publishTimeout)
+			err = h.FindOwnIDs(ctx, ids, func(*evidence.Record) {})
+			if cancel(); !errors.Is(err, context.DeadlineExceeded) {
+				requireValue(0, err)
+				break
+			}
+		}
+		knownbug.ExpectFailure(t, "F812", err)
+	})
+}
+
+func TestSlowSearchWithoutAMatchEndsWithinTheTimeoutOfClients(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		h, _ := openSlowHalts(t)
+		startedAt := time.Now()
+		page := requireValue(h.Query(t.Context(), store.Query{Filter: store.Filter{Topics: []string{"halt"}, Key: "XYZ"}, Limit: 1}))
+		if len(page.Records) > 0 {
+			t.Fatalf("the page has %d records, expected none", len(page.Records))
+		}
+		var violation error
+		if duration := time.Since(startedAt); duration > clientTimeout {
+			violation = fmt.Errorf("the page takes %s, expected at most %s", duration, clientTimeout)
+		}
+		knownbug.ExpectFailure(t, "F813", violation)
 	})
 }
