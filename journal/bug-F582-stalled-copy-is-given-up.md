@@ -19,7 +19,30 @@ An empty file gives a range up only under a name that no store writes, such as `
 **Cost.** A restore of the group waits for a truncated file above the backup even if a peer has its links, as for a missing one. The fourth release's step, an empty file of the same name, now leads to that wait.
 The status names the step that ends it. An import reads 100 bytes of each such file twice more.
 
-**Limit.** A copy that writes out of order under the final name, and then stalls for over 10 s, has the bytes and the times of a damaged file.
+## F582: a copy that writes out of order
+
+**How it showed.** On four real nodes, a copy wrote the end of a file under its final name, and stalled. The group declared 304 bulletins lost.
+
+**Fix.** A file also counts as missing if `SEEK_HOLE` finds an unwritten block in it, and it fails its verification. The same script then lost none after a stall of 25 s, on ext4, with and without `fallocate`.
+The check first drops the file's cached pages, since a preallocated block that a read has cached counts as data.
+
+| Option | Why not |
+| --- | --- |
+| Compare `st_blocks` with the size | It misses a preallocation, and each file of a compressing file system looks sparse. |
+| Look for a block of zeros | That is also the usual damage, so one bad sector in one of 61 archives would stop each restore. |
+
+**Cost.** Two system calls for each file that a restore or a search accounts for. A damaged file that a sparse copy has given a hole now needs the operator's `lost_` file, as a truncated one does.
+
+**Open.** If the file system reports no hole, or the program first writes zeros, two runs leave the same bytes and times:
+
+| Run | The file | The node must |
+| --- | --- | --- |
+| 1 | A copy has written zeros and the end, and continues after any time. | Wait. |
+| 2 | `dd conv=noerror,sync` has copied it with a bad sector, and has ended. | Go on, and take those links from its peers. |
+
+A wait in both runs is safe, at the price of the second option above. The runbook's rename avoids run 1.
+
+**Tests.** `TestImportWaitsForACopyThatHasWrittenOnlyTheEnd`, and `TestImportWaitsForAnUnorderedCopyWithoutAHole`, which is expected to fail.
 
 ## F522: the newest file and its index are missing
 
@@ -27,7 +50,14 @@ The status names the step that ends it. An import reads 100 bytes of each such f
 
 **Fix.** It now expects a file for each of those links. **Cost.** None.
 
-**Open.** If the file is newer than every `data_dir`, the remaining bytes are those of the group before that period, which must recover without an operator.
+**Open.** If the file is newer than every `data_dir`, two runs leave the same bytes. In both, the members take backups, and one archives up to ordinal 100.
+
+| Run | Afterwards | The restore must |
+| --- | --- | --- |
+| 1 | The group delivers more, and that member archives it. All disks are lost, and the archive returns without that file and its index. | Wait for the file. |
+| 2 | The group delivers nothing, and all disks are lost. | End without an operator. |
+
+No closing names those links, since their epoch is open.
 Asking the operator to confirm the end of each archive would add a step to every restore, and the operator has no better record than the node.
 
 **Tests.** `incomplete_file_test.go`, where `TestImportWaitsForAMissingNewestFileWithoutAnIndex` is expected to fail. The tests that gave up a file now use the new name, with the same checks.

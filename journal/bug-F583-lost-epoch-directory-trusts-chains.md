@@ -17,6 +17,9 @@
 | An earlier release knows the closing, fetches forged links, and loses `epoch-2/`. | Must be refused. |
 | A member delivers those links in epoch 1, and takes a backup. Its operator restores that with the current `roster_file`, as the runbook says. | Must be served, also if no peer can prove them any more. |
 
+The runs look alike only while the peers cannot contradict the links: at most `f` of those that the node reaches have the true chain. In run 2 such a node must serve its disk.
+With three honest peers of four in one process, the first comparison of run 1 held the reads from the start and confirmed the conflict, at both of two starts. The API then refuses that sender. The marked test has no peer.
+
 Trusting only a directory that this release has used in that epoch was the other option. It refuses the second run for every backup of an earlier release, and no step ends that wait.
 
 **Tests.** `TestAdoptedRostersShowTheLossOfAnEpochsDirectory`, `TestSuperblockShowsTheLossOfTheNextEpochsDirectory`, and `TestLossOfEverySignOfAnEpochProvesNoChain`, which is expected to fail.

@@ -41,7 +41,15 @@ Without the lost link's payload, the kept ones need a supply of links without pa
 ## The same loss without an archive
 
 A check of [F413](bug-F413-repairable-run-is-declared-lost.md) once lost two ranges of 14 bulletins. One flipped bit in the last link of a run, in both backups, gives that pattern: runs of 2 and 11 bulletins were lost whole.
-A record derives its digests from its payload, so nothing connects the intact links to the certificate any more. No node can tell a backup with those links from a faulty member's copy of outranked locks.
+A record derives its digests from its payload, so nothing connects the intact links to the certificate any more.
+While at most `f` members have them, the others get the same messages in two runs:
+
+| Run | The holder | The links | The group must |
+| --- | --- | --- | --- |
+| 1 | Honest | Were delivered by the certificate of the damaged link. | Serve them. |
+| 2 | Faulty | Were outranked. The group has delivered rivals at their sequences, and has lost those. | Not serve them. |
+
+That argument covers neither `f+1` holders nor an archive file with trailing links. There a node can tell, and the obstacle is the staged change of the first attempt: no released verifier accepts a link without a certificate above it.
 
 ## Change
 

@@ -47,6 +47,17 @@ func DropCachedPages(file File) {
 	}
 }
 
+// HasUnwrittenBlocks reports whether the file system knows of a hole or a preallocated block among the size bytes of file.
+// It moves the file's offset.
+func HasUnwrittenBlocks(file File, size int64) bool {
+	if file.Fd() == InvalidFd {
+		return false
+	}
+	DropCachedPages(file) // A preallocated block counts as data while a read has it cached.
+	offset, err := unix.Seek(int(file.Fd()), 0, unix.SEEK_HOLE)
+	return err == nil && offset < size
+}
+
 // GetChangeTime returns the ctime of info, or its modification time if it is not from the operating system.
 func GetChangeTime(info fs.FileInfo) time.Time {
 	if status, isKnown := info.Sys().(*syscall.Stat_t); isKnown {

@@ -23,6 +23,9 @@ func SetDirectIO(File, bool) {}
 // DropCachedPages does nothing on this system.
 func DropCachedPages(File) {}
 
+// HasUnwrittenBlocks returns false on this system.
+func HasUnwrittenBlocks(File, int64) bool { return false }
+
 // GetChangeTime returns the modification time on this system.
 func GetChangeTime(info fs.FileInfo) time.Time { return info.ModTime() }
 

@@ -125,3 +125,20 @@ func TestImportWaitsForAMissingNewestFileWithoutAnIndex(t *testing.T) {
 	}
 	knownbug.ExpectFailure(t, "F522", violation)
 }
+
+// The file system reports no hole, so the file has the bytes and the times of one with a zeroed sector.
+func TestImportWaitsForAnUnorderedCopyWithoutAHole(t *testing.T) {
+	t.Parallel()
+	f := newAdoptionFixture(t, 1)
+	editFile(t, f.fs, f.paths[2], func(data []byte) []byte {
+		clear(data[:len(data)/2])
+		return data
+	})
+	var violation error
+	if err := f.importArchive(openRetainingStore(t, f.fs, testRetention)); err == nil {
+		violation = fmt.Errorf("the import has ended without %s", f.paths[2])
+	} else {
+		requireMissingFile(t, err, f.paths[2])
+	}
+	knownbug.ExpectFailure(t, "F582", violation)
+}

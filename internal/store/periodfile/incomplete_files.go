@@ -2,6 +2,7 @@ package periodfile
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"io"
 	"regexp"
@@ -22,7 +23,8 @@ const (
 	zeroEndSize  = 4 + len(evidence.Signature{})
 )
 
-// isIncomplete reports whether file is truncated, or ends in preallocated zeros. An object of a bucket appears whole.
+// isIncomplete reports whether file is truncated, ends in preallocated zeros, or lacks blocks that a copy writes out of order.
+// An object of a bucket appears whole.
 func (d *Directory) isIncomplete(file File) (bool, error) {
 	if _, isBucket := d.fs.(disk.WriteOnceFS); isBucket || file.IsLoss() || !storeNamePattern.MatchString(file.Name) {
 		return false, nil
@@ -40,5 +42,14 @@ func (d *Directory) isIncomplete(file File) (bool, error) {
 	if _, err := input.ReadAt(end[:], size-int64(len(end))); err != nil && !errors.Is(err, io.EOF) {
 		return false, err
 	}
-	return end == zeros || !bytes.HasSuffix(end[:], zeros[:zeroEndSize]), nil
+	if end == zeros || !bytes.HasSuffix(end[:], zeros[:zeroEndSize]) {
+		return true, nil
+	} else if !disk.HasUnwrittenBlocks(input, size) {
+		return false, nil
+	}
+	err = d.VerifyFile(context.Background(), file) // A file system may also store written zeros as a hole.
+	if errors.Is(err, ErrInvalid) || errors.Is(err, ErrChanging) {
+		return true, nil
+	}
+	return false, err
 }

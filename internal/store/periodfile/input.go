@@ -17,8 +17,8 @@ var ErrInvalid = errors.New("the file is invalid")
 // ErrChanging reports a file that has failed a check within copyStallTimeout of its last change.
 var ErrChanging = errors.New("the file has just changed, and its copy may be in progress")
 
-// copyStallTimeout is the longest expected pause of a program that writes the end of a file before its other bytes.
-// A sequential copy may pause for longer: see isIncomplete.
+// copyStallTimeout is the longest expected pause of a program that writes the end of a file before its other bytes,
+// if the file system reports no hole. Any other copy may pause for longer: see isIncomplete.
 const copyStallTimeout = 10 * time.Second
 
 // MarkInvalid returns an ErrInvalid with the text of cause.
