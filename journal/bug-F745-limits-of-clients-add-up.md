@@ -1,6 +1,6 @@
 # F745: the limits of clients add up to twice the memory limit
 
-Found by a tester, on four real nodes, from the limit that [F680](bug-F680-headers-and-unread-responses.md) notes. It is open.
+Found by a tester, on four real nodes, from the limit that [F680](bug-F680-headers-and-unread-responses.md) notes.
 
 **How it showed.** Clients with a token filled one limit after another at one node, over TLS. A cap of 256 MiB on that process would have ended it.
 
@@ -25,6 +25,43 @@ Found by a tester, on four real nodes, from the limit that [F680](bug-F680-heade
 | Close idle connections under pressure | A client that is sending a publish gets an unknown outcome. Slow live readers can hold 112 MiB, so publishes also need a reserved part. |
 | Refuse while the live heap is high | At 1,000 members the protocol alone is above any useful threshold. |
 
-A fix needs the second and third together, and a new measurement of the overload benchmarks.
+**Fix.** The first option, with reservations. Each pool has a cost for a unit, and a number of units that are free. The rest comes from one budget of 88 MiB, which is just enough for 8,192 TLS connections.
+So each limit can be reached alone, and no kind of client can stop another. A request that finds no memory closes the stalled clients of any pool that uses the budget, or gets 429. Idle connections yield only to a new connection.
 
-**Test.** `TestStalledClientsOfAllLimitsTogetherFitTheMemoryLimit` is marked.
+The first runs on real nodes showed what else had to change:
+
+| Seen | Change |
+| --- | --- |
+| 6,000 unfinished headers or waiting searches added 35 to 85 MiB outside every limit. | A read that blocks after a resumption or a refusal, and a wait for a slot, take from the budget. |
+| Charged from the resumption on, 262 honest requests were closed on a busy host. | Only a read that finds no input is charged. |
+| Two batches of 16 MiB beside the other loads gave 296 to 336 MiB. | A large body counts three times. |
+| While 8,000 publishers connected, publishes had filled the budget, and 350 to 1,900 connections were closed. | Connections may overdraw, and then wait. Large TLS buffers end their connection meanwhile. |
+| 4,300 requests without a lease waited for the mutex of `BeginPublish`. | A small request reserves first, and skips that if it is refused. The reservation does not wait, so the arrival is noted as early as before. |
+| 5,700 TLS buffers of 8 KiB counted as small, since a part was in use at the read: 284 and 290 MiB. | The threshold is 5 KiB in place of 6. |
+
+Peak RSS at one node of four, on 30 shared virtual cores at a load average of 110 to 490:
+
+| Load | Before | After |
+| --- | --- | --- |
+| The table above | 503 MiB | 227 to 229 MiB |
+| 8,000 TLS publishers with batches of 50 | 403 to 430 MiB | 228, 233 and 265 MiB |
+| The same without TLS, with 25,500 to 25,800 batches in 12 s before and 23,700 to 27,500 after | 228 and 230 MiB | 206 and 212 MiB |
+| Stalled clients of all kinds, then 2,500 new connections, then batches of 16 MiB | Not run | 251 and 265 MiB |
+| `overload limits` | 187 MiB | 187 MiB, without a refusal |
+
+Three pairs of simultaneous runs over TLS had no difference beyond the noise:
+
+| | Before | After |
+| --- | --- | --- |
+| One publisher, p50 in ms | 21, 23, 18 | 20, 26, 18 |
+| 200 publishers, bulletins in 4 s | 10,317, 5,566, 11,131 | 9,191, 8,317, 11,250 |
+| 8 searchers, pages in 3 s | 345, 311, 576 | 458, 394, 581 |
+| 500 replays, MiB in 3 s | 184, 43, 316 | 151, 67, 361 |
+
+**Cost.** Clients of several kinds get 429 earlier. Beside 8,000 TLS connections a node serves about 100 streams, and refuses a batch of 16 MiB. TLS connections with requests of 4 to 5 KiB now count among those with large buffers.
+8,000 TLS publishers of 11 kB batches do not fit with their buffers, so they reconnect more often and fewer are in progress. In the run with the most processor time, 4,587 batches were accepted in 15 s in place of 19,418. In two others the counts were within 12%.
+
+**Still open.** The last order of loads, and those publishers, can end just above 256 MiB, and a larger group needs more beside it. Connections without a token are charged as idle ones, although 2,048 unfinished headers added over 60 MiB.
+By calculation, a follower's reserved streams add up to 120 MiB. Connections that stay in net/http after a chunked response, and the pages of searches and exports, are not charged either.
+
+**Tests.** `TestStalledClientsOfAllLimitsTogetherFitTheMemoryLimit` failed before. `TestUnfinishedHeadersTakeSharedMemory` and `internal/api/memory_budget_test.go` cover the rules.

@@ -1,7 +1,6 @@
 package api
 
 import (
-	"fmt"
 	"io"
 	"net"
 	"runtime"
@@ -9,11 +8,10 @@ import (
 	"syscall"
 	"testing"
 
-	"github.com/hillcrest-clearing/quorate/internal/testkit/knownbug"
 	"github.com/hillcrest-clearing/quorate/internal/testkit/testheap"
 )
 
-// Each limit fits alone. TLS and further idle connections would add about 90 MiB. The loads with a write timeout come last.
+// The loads with a write timeout come last.
 func TestStalledClientsOfAllLimitsTogetherFitTheMemoryLimit(t *testing.T) {
 	const maxSize, programSize, paddingSize, idleCount = 256 << 20, 30 << 20, 15_000, 4000
 	f := startFixture(t)
@@ -38,14 +36,12 @@ func TestStalledClientsOfAllLimitsTogetherFitTheMemoryLimit(t *testing.T) {
 			requireValue(socket.Read(make([]byte, 1)))(t)
 		}
 	}
-	var violation error
 	heapSize, stats := testheap.MeasureSize(), runtime.MemStats{}
 	runtime.ReadMemStats(&stats)
 	// A node lets the garbage grow to a third of the live heap.
 	if size := programSize + heapSize*4/3 + int64(stats.StackInuse); size > maxSize {
-		violation = fmt.Errorf("a node with this heap needs %d MiB, expected at most %d", size>>20, maxSize>>20)
+		t.Errorf("a node with this heap needs %d MiB, expected at most %d", size>>20, maxSize>>20)
 	}
-	knownbug.ExpectFailure(t, "F745", violation)
 }
 
 // dialWithSmallWindow sets the receive buffer before the handshake, so that the kernel takes little of a response.
@@ -59,4 +55,21 @@ func dialWithSmallWindow(t *testing.T, address string) net.Conn {
 	socket := requireValue(dialer.Dial("tcp", address))(t)
 	t.Cleanup(func() { socket.Close() })
 	return socket
+}
+
+func TestUnfinishedHeadersTakeSharedMemory(t *testing.T) {
+	const excessCount = 20
+	f := startFixture(t).deliverSample()
+	listener, allowedCount := f.server.listener.(*limitedListener), int(blockedReadLimits.reservedCount)
+	sockets := f.openDetachedConnections(allowedCount + excessCount)
+	holdSharedMemory(t, f.server.budget, sharedMemorySize)
+	for _, socket := range sockets {
+		requireValue(io.WriteString(socket, "GET /v1/time HTTP/1.1\r\n"))(t)
+	}
+	// After readHeaderTimeout none is left.
+	waitUntil(t, "only the reads within the reservation are left", func() bool {
+		blockedCount := listener.blockedReads.countLeases()
+		return blockedCount > allowedCount/2 && listener.connections.countLeases() == maxAttachedCount+blockedCount
+	})
+	expectEqual(t, "the reads fit their reservation", listener.blockedReads.countLeases() <= allowedCount, true)
 }

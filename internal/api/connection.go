@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"log/slog"
@@ -44,6 +45,10 @@ type connection struct {
 	// isLimited is true while the request holds a slot of its endpoint or an upload. Otherwise a write that blocks holds writeSlot.
 	isLimited atomic.Bool
 	writeSlot *lease
+	// isReadCharged is true from a resumption until the end of the header, and while a refused
+	// body is discarded. A read that blocks then holds readSlot.
+	isReadCharged atomic.Bool
+	readSlot      *lease
 	// isLingering delays Close, so that the client can read a refusal.
 	isLingering atomic.Bool
 }
@@ -66,6 +71,7 @@ func (s *Server) recordConnectionState(accepted net.Conn, state http.ConnState) 
 	switch c := unwrapConnection(accepted); state {
 	case http.StateActive:
 		c.endWait()
+		c.isReadCharged.Store(false)
 		c.header, c.hasReadBody = headerLimiter{}, false
 	case http.StateNew, http.StateIdle:
 		c.beginWait()
@@ -134,7 +140,20 @@ func (c *connection) Read(buffer []byte) (int, error) {
 	if size := int64(len(buffer)); size > c.maxReadSize.Load() {
 		c.maxReadSize.Store(size)
 	}
-	return c.header.readSocket(c.raw, buffer)
+	return c.header.readSocket(c, buffer)
+}
+
+func (c *connection) readPart(buffer []byte) (int, error) {
+	if reader, canTry := c.raw.(rawio.NonBlockingReader); canTry && c.isReadCharged.Load() {
+		if size := reader.TryRead(buffer); size > 0 {
+			return size, nil
+		}
+		if !c.readSlot.coverOrEvict(1) {
+			c.Close()
+		}
+		defer c.readSlot.releaseUnits()
+	}
+	return c.raw.Read(buffer)
 }
 
 func (c *connection) Write(data []byte) (writtenSize int, err error) {
@@ -183,27 +202,45 @@ func (c *connection) Close() error {
 // limitedListener bounds the connections, which leaves file descriptors and memory to the store and the peers.
 type limitedListener struct {
 	*net.TCPListener
-	connections, anonymousConnections, tlsBuffers, headers, blockedWrites *pool
+	connections, anonymousConnections, tlsBuffers, headers, blockedWrites, blockedReads *pool
 	// tlsConfig is nil without TLS.
 	tlsConfig *tls.Config
 	logger    *slog.Logger
+	// overdrawnSince is the readUptime since which each Accept has found the budget overdrawn, or 0.
+	overdrawnSince time.Duration
 }
 
 // openListener takes a nil certificate without TLS.
-func openListener(address string, certificate *certificateLoader, logger *slog.Logger) (net.Listener, error) {
+func openListener(address string, certificate *certificateLoader, budget *memoryBudget, logger *slog.Logger) (net.Listener, error) {
 	listener, err := net.Listen("tcp", address)
 	if err != nil {
 		return nil, err
 	}
 	limited := &limitedListener{
 		TCPListener: listener.(*net.TCPListener), logger: logger,
-		connections: newPool(connectionLimits), anonymousConnections: newPool(anonymousConnectionLimits),
-		tlsBuffers: newPool(tlsBufferLimits), headers: newPool(headerLimits), blockedWrites: newPool(blockedWriteLimits),
+		connections: budget.newPool(computeConnectionLimits(certificate != nil)), anonymousConnections: newPool(anonymousConnectionLimits),
+		tlsBuffers: budget.newPool(tlsBufferLimits), headers: budget.newPool(headerLimits),
+		blockedWrites: budget.newPool(blockedWriteLimits), blockedReads: budget.newPool(blockedReadLimits),
 	}
 	if certificate != nil {
 		limited.tlsConfig = newTLSConfig(certificate)
 	}
 	return limited, nil
+}
+
+// waitForMemory lets the requests in progress end before a new connection costs an idle one. No request
+// gets shared memory while the budget is overdrawn, so after readStallTimeout a further wait would gain nothing.
+func (l *limitedListener) waitForMemory() {
+	const pollInterval = 10 * time.Millisecond
+	p := l.connections
+	if p.budget.usedSize.Load() <= sharedMemorySize {
+		l.overdrawnSince = 0
+		return
+	}
+	l.overdrawnSince = cmp.Or(l.overdrawnSince, readUptime())
+	for p.budget.usedSize.Load()+p.unitSize > sharedMemorySize+p.overdraftSize && readUptime() < l.overdrawnSince+readStallTimeout {
+		time.Sleep(pollInterval)
+	}
 }
 
 // Accept closes each connection for which there is no slot. While it waits for one, later clients wait in the kernel's backlog.
@@ -213,9 +250,11 @@ func (l *limitedListener) Accept() (net.Conn, error) {
 		if err != nil {
 			return nil, err
 		}
+		l.waitForMemory()
 		accepted := &connection{TCPConn: socket, raw: rawio.WrapConnection(socket), acceptedAt: readUptime()}
 		accepted.slot, accepted.anonymousSlot = l.connections.newLease(accepted), l.anonymousConnections.newLease(accepted)
 		accepted.headerBytes, accepted.writeSlot = l.headers.newLease(accepted), l.blockedWrites.newLease(accepted)
+		accepted.readSlot = l.blockedReads.newLease(accepted)
 		if l.tlsConfig != nil {
 			accepted.tlsBufferBytes = l.tlsBuffers.newLease(accepted)
 		}

@@ -44,6 +44,7 @@ func (l *resumeListener) Accept() (net.Conn, error) {
 	runtime.Gosched()
 	select {
 	case stream := <-l.ready:
+		stream.holder.isReadCharged.Store(true)
 		return stream, nil
 	case <-l.ctx.Done():
 		return nil, net.ErrClosed

@@ -85,17 +85,17 @@ func (s *Server) refuseLargeHeaders(next http.Handler) http.HandlerFunc {
 	}
 }
 
-// readSocket reads from socket, or refuses the request and closes socket.
-func (l *headerLimiter) readSocket(socket net.Conn, buffer []byte) (int, error) {
+// readSocket reads from holder, or refuses the request and closes the socket.
+func (l *headerLimiter) readSocket(holder *connection, buffer []byte) (int, error) {
 	if l.computeLimit == nil {
-		return socket.Read(buffer)
+		return holder.readPart(buffer)
 	}
 	if l.size >= l.limit {
 		if l.limit = l.computeLimit(); l.size >= l.limit {
-			return 0, l.refuseRequest(socket)
+			return 0, l.refuseRequest(holder.raw)
 		}
 	}
-	readSize, err := socket.Read(buffer[:min(len(buffer), l.limit-l.size)])
+	readSize, err := holder.readPart(buffer[:min(len(buffer), l.limit-l.size)])
 	l.size += readSize
 	return readSize, err
 }

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"math"
 	"runtime"
 	"time"
 
@@ -37,7 +38,7 @@ const (
 	// smallHeaderSize is that of the buffer that net/http has for each connection.
 	smallHeaderSize = 4 << 10
 	// smallTLSBufferSize holds a handshake, or a request with a short bulletin.
-	smallTLSBufferSize = 6 << 10
+	smallTLSBufferSize = 5 << 10
 	// maxTLSBufferSize is reserved while a body is unread, since net/http discards one only after the handler's last decision.
 	maxTLSBufferSize = 70 << 10
 
@@ -54,34 +55,63 @@ const (
 	totalBudgetSize  = largeBudgetSize + 32<<20
 )
 
+const (
+	// sharedMemorySize bounds what all pools take above their reserved units. It admits each full pool alone. With
+	// an overdraft, the reserved units and the collector's garbage, it keeps a member of a small group near 256 MiB.
+	sharedMemorySize = 88 << 20
+	// An overdraft admits new connections while requests in progress fill sharedMemorySize. Those with TLS arrive more slowly.
+	plainOverdraftSize, tlsOverdraftSize = 16 << 20, 8 << 20
+	// An idle connection takes these sizes, and attachedSize more while net/http reads a request from it.
+	plainConnectionSize, tlsConnectionSize, attachedSize = 7 << 10, 12 << 10, 16 << 10
+	// A request whose write blocks takes blockedWriteSize more than an idle connection. A stream also has its chunk and its position.
+	blockedWriteSize, stalledStreamSize = 48 << 10, 96 << 10
+)
+
 var (
+	// computeConnectionLimits adds the memoryCost.
 	connectionLimits          = poolLimits{unit: "connections", capacity: 8192, stallTimeout: uploadStallTimeout}
 	anonymousConnectionLimits = poolLimits{
 		unit: "connections without a token", capacity: 2048,
 		waitTimeout: 2 * anonymousTimeout, stallTimeout: anonymousTimeout, isAgeLimited: true,
 	}
-	uploadLimits      = poolLimits{unit: "bytes of publish requests", capacity: totalBudgetSize, stallTimeout: uploadStallTimeout}
+	uploadLimits = poolLimits{unit: "bytes of publish requests", capacity: totalBudgetSize, stallTimeout: uploadStallTimeout}
+	// A large body is in memory up to three times: as JSON, decoded, and encoded for its batches.
 	largeUploadLimits = poolLimits{
 		unit: "bytes of large publish requests", capacity: largeBudgetSize,
 		waitTimeout: uploadStallTimeout, stallTimeout: uploadStallTimeout,
-	}
+	}.withReclaimableCost(3, 4<<20)
+	// uploadMemoryLimits has the memory of publish requests that largeUploadLimits has not. Only the budget bounds it.
+	uploadMemoryLimits = poolLimits{capacity: math.MaxInt64, stallTimeout: uploadStallTimeout}.withReclaimableCost(1, 10<<20)
 	// responseLimits has no waitTimeout, since a request holds its time slice when it learns the size.
-	responseLimits = poolLimits{unit: "bytes of large responses in progress", capacity: 32 << 20, stallTimeout: readStallTimeout}
+	responseLimits = poolLimits{
+		unit: "bytes of large responses in progress", capacity: 32 << 20, stallTimeout: readStallTimeout,
+	}.withReclaimableCost(1, 2<<20)
 	// frameLimits is separate from responseLimits, so that followers that catch up cause no refusal of a record.
-	frameLimits = newSlotLimits("bytes of large frames of links", 16<<20, readStallTimeout)
+	frameLimits = newSlotLimits("bytes of large frames of links", 16<<20, readStallTimeout).withReclaimableCost(1, 2<<20)
 	// anonymousConnectionLimits bounds the headers of the other connections, which therefore cannot exhaust this.
-	headerLimits = poolLimits{unit: "bytes of large request headers", capacity: 24 << 20, stallTimeout: readStallTimeout}
+	headerLimits = poolLimits{
+		unit: "bytes of large request headers", capacity: 24 << 20, stallTimeout: readStallTimeout,
+	}.withReclaimableCost(1, 1<<20)
 	// A write that blocks outside every other limit takes about 50 KiB. At the limit, the one that has stalled longest ends.
-	blockedWriteLimits = poolLimits{unit: "blocked writes", capacity: 512}
+	blockedWriteLimits = poolLimits{
+		unit: "blocked writes", capacity: 512, memoryCost: memoryCost{unitSize: blockedWriteSize, reservedCount: 32},
+	}
+	// blockedReadLimits has the resumed connections that wait for the rest of a header, or of a refused body.
+	// Only the budget bounds it. The one that has stalled longest then ends.
+	blockedReadLimits = poolLimits{capacity: math.MaxInt64, memoryCost: memoryCost{unitSize: attachedSize, reservedCount: 256}}
+	// Only the budget bounds waiterLimits. A request that finds no memory to wait with is refused at once.
+	waiterLimits = poolLimits{capacity: math.MaxInt64, memoryCost: memoryCost{unitSize: 2 * attachedSize, reservedCount: 64}}
 	// A connection keeps the buffer of its largest TLS record. One that finds no capacity is closed after its response.
-	tlsBufferLimits = poolLimits{unit: "bytes of large TLS buffers", capacity: 24 << 20}
+	tlsBufferLimits = poolLimits{
+		unit: "bytes of large TLS buffers", capacity: 24 << 20, memoryCost: memoryCost{unitSize: 1, reservedCount: 2 << 20},
+	}
 
-	streamLimits = newStreamLimits("streams", 512)
-	// A follower has no votes that its subscribers could delay.
-	followerStreamLimits = newStreamLimits("streams", 2048)
+	streamLimits = newStreamLimits("streams", 512).withReclaimableCost(stalledStreamSize, 32)
+	// A follower has no votes that its subscribers could delay. All its streams would not fit in sharedMemorySize.
+	followerStreamLimits = newStreamLimits("streams", 2048).withReclaimableCost(stalledStreamSize, 1280)
 	// A follower holds one stream of links and one attestation request, and fetches beside them.
-	evidenceLimits = newStreamLimits("concurrent requests of followers", 192)
-	lookupLimits   = newSlotLimits("concurrent lookups", 128, readStallTimeout)
+	evidenceLimits = newStreamLimits("concurrent requests of followers", 192).withReclaimableCost(blockedWriteSize, 48)
+	lookupLimits   = newSlotLimits("concurrent lookups", 128, readStallTimeout).withReclaimableCost(blockedWriteSize, 32)
 	// statusLimits is separate from lookupLimits, so that readers cannot hide the node's state from its operator.
 	statusLimits = newSlotLimits("concurrent status and round requests", 32, readStallTimeout)
 	queryLimits  = newSlotLimits("concurrent searches", 8, readStallTimeout)
@@ -89,6 +119,21 @@ var (
 	// An export cannot resume, so it is not ended earlier for another one.
 	exportLimits = newSlotLimits("concurrent exports", 4, transferTimeout)
 )
+
+func (l poolLimits) withReclaimableCost(unitSize, reservedCount int64) poolLimits {
+	l.memoryCost = memoryCost{unitSize: unitSize, reservedCount: reservedCount, isReclaimable: true}
+	return l
+}
+
+// computeConnectionLimits is not reclaimable, since the next publish of an idle connection would have an unknown outcome.
+func computeConnectionLimits(hasTLS bool) poolLimits {
+	limits := connectionLimits
+	limits.memoryCost = memoryCost{unitSize: plainConnectionSize, reservedCount: maxAttachedCount, overdraftSize: plainOverdraftSize}
+	if hasTLS {
+		limits.unitSize, limits.overdraftSize = tlsConnectionSize, tlsOverdraftSize
+	}
+	return limits
+}
 
 func newSlotLimits(unit string, capacity int, stallTimeout time.Duration) poolLimits {
 	return poolLimits{unit: unit, capacity: int64(capacity), waitTimeout: slotTimeout, stallTimeout: stallTimeout}

@@ -23,6 +23,7 @@ type poolLimits struct {
 	isAgeLimited bool
 	// detectsDeadHosts counts unacknowledged bytes as a stall too, for responses whose writes may never fill the socket.
 	detectsDeadHosts bool
+	memoryCost
 }
 
 func (l *poolLimits) newRefusal() *client.Problem {
@@ -33,9 +34,13 @@ func (l *poolLimits) newRefusal() *client.Problem {
 type pool struct {
 	poolLimits
 	semaphore *semaphore.Weighted
+	// budget is nil if the pool is bounded only by its capacity.
+	budget *memoryBudget
 
 	mutex  sync.Mutex
 	leases map[*lease]struct{}
+	// usedCount is the sum of the sizes of leases.
+	usedCount int64
 	// No holder can reach stallTimeout before nextEvictionAt, a value of readUptime.
 	nextEvictionAt time.Duration
 }
@@ -61,52 +66,82 @@ func (p *pool) countLeases() int {
 	return len(p.leases)
 }
 
-// acquireUnits adds size to the lease, or returns a refusal. It never refuses if size is free at the call, even if ctx has ended.
+// acquireUnits adds size to the lease, or returns a refusal. It never refuses if size is free in the pool
+// and in the budget at the call, even if ctx has ended. It does not wait for the budget.
 func (l *lease) acquireUnits(ctx context.Context, size int64) error {
 	p := l.pool
-	if !p.semaphore.TryAcquire(size) && !p.waitForUnits(ctx, size) {
+	if !p.semaphore.TryAcquire(size) && !p.waitForUnits(ctx, l.holder, size) {
 		return p.newRefusal()
 	}
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	l.size += size
-	p.leases[l] = struct{}{}
+	for !l.tryToGrow(size) {
+		if !p.reclaimMemory() {
+			p.semaphore.Release(size)
+			return newMemoryRefusal()
+		}
+	}
 	return nil
+}
+
+// tryToGrow adds size, which the caller has acquired from the semaphore, if the budget allows that.
+func (l *lease) tryToGrow(size int64) bool {
+	l.pool.mutex.Lock()
+	defer l.pool.mutex.Unlock()
+	return l.tryToGrowLocked(size)
+}
+
+func (l *lease) tryToGrowLocked(size int64) bool {
+	if !l.pool.tryToChargeLocked(size) {
+		return false
+	}
+	l.size += size
+	l.pool.leases[l] = struct{}{}
+	return true
 }
 
 // tryToCover raises the lease to at least size, if that needs no wait and no eviction.
 func (l *lease) tryToCover(size int64) (isCovered bool) {
+	isCovered, _ = l.coverUnits(size)
+	return isCovered
+}
+
+// coverUnits is tryToCover that also tells whether only the budget has refused.
+func (l *lease) coverUnits(size int64) (isCovered, lacksMemory bool) {
 	p := l.pool
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if size > l.size && p.semaphore.TryAcquire(size-l.size) {
-		l.size, p.leases[l] = size, struct{}{}
+	if increment := size - l.size; increment > 0 && p.semaphore.TryAcquire(increment) && !l.tryToGrowLocked(increment) {
+		p.semaphore.Release(increment)
+		return false, true
 	}
-	return size <= l.size
+	return size <= l.size, false
 }
 
-// tryToResize is tryToCover that also lowers the lease to size.
+// tryToResize is tryToCover that also lowers the lease to size. It reports a lease above 0 as not covered while the
+// pool uses shared memory that connections have overdrawn, so that a long-lived holder yields.
 func (l *lease) tryToResize(size int64) (isCovered bool) {
 	p := l.pool
 	p.mutex.Lock()
 	if size == 0 {
 		l.releaseLocked()
 	} else if size < l.size {
-		p.semaphore.Release(l.size - size)
-		l.size = size
+		l.shrinkLocked(size)
 	}
-	isCovered = size == l.size
+	isCovered, mustYield := size == l.size, size > 0 && p.isOverdrawnLocked()
 	p.mutex.Unlock()
-	return isCovered || l.tryToCover(size)
+	return !mustYield && (isCovered || l.tryToCover(size))
 }
 
 // coverOrEvict is tryToCover that first closes stalled connections, if it must.
 func (l *lease) coverOrEvict(size int64) (isCovered bool) {
-	if l.tryToCover(size) {
-		return true
+	isCovered, lacksMemory := l.coverUnits(size)
+	if !isCovered && !lacksMemory {
+		l.pool.evictStalled(size)
+		isCovered, lacksMemory = l.coverUnits(size)
 	}
-	l.pool.evictStalled(size)
-	return l.tryToCover(size)
+	for lacksMemory && l.pool.reclaimMemory() {
+		isCovered, lacksMemory = l.coverUnits(size)
+	}
+	return isCovered
 }
 
 // releaseUnits sets the size of the lease to 0.
@@ -117,13 +152,27 @@ func (l *lease) releaseUnits() {
 }
 
 func (l *lease) releaseLocked() {
-	l.pool.semaphore.Release(l.size)
+	l.shrinkLocked(0)
 	delete(l.pool.leases, l)
-	l.size = 0
 }
 
-func (p *pool) waitForUnits(ctx context.Context, size int64) bool {
-	ctx, cancel := context.WithTimeout(ctx, p.waitTimeout)
+func (l *lease) shrinkLocked(size int64) {
+	l.pool.tryToChargeLocked(size - l.size)
+	l.pool.semaphore.Release(l.size - size)
+	l.size = size
+}
+
+// waitForUnits only evicts if the budget has no memory for a waiting request.
+func (p *pool) waitForUnits(ctx context.Context, holder *connection, size int64) bool {
+	timeout := p.waitTimeout
+	if p.budget != nil && timeout > 0 {
+		waiter := p.budget.waiters.newLease(holder)
+		defer waiter.releaseUnits()
+		if !waiter.tryToCover(1) {
+			timeout = 0
+		}
+	}
+	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	for {
 		delay := p.evictStalled(size)

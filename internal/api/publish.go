@@ -43,7 +43,7 @@ func (r *publishRequest) addItem(item *client.Item) {
 func (s *Server) handlePublish(response http.ResponseWriter, request *http.Request, query *parameters) error {
 	body := s.newUpload(request)
 	defer body.releaseBytes()
-	ctx, endPublish := s.getBackend().BeginPublish(request.Context(), query.token.IDPrefix)
+	ctx, endPublish := body.beginPublish(s.getBackend(), query.token.IDPrefix)
 	defer endPublish()
 	decoded, err := s.readContents(response, request, query, body, maxPublishSize, s.decodeSingle)
 	if err != nil {
@@ -68,7 +68,7 @@ func (s *Server) handlePublish(response http.ResponseWriter, request *http.Reque
 func (s *Server) handlePublishBatch(response http.ResponseWriter, request *http.Request, query *parameters) error {
 	body := s.newUpload(request)
 	defer body.releaseBytes()
-	ctx, endPublish := s.getBackend().BeginPublish(request.Context(), query.token.IDPrefix)
+	ctx, endPublish := body.beginPublish(s.getBackend(), query.token.IDPrefix)
 	defer endPublish()
 	decoded, err := s.readContents(response, request, query, body, client.MaxBatchSize, s.decodeBatch)
 	if err != nil {

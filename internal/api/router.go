@@ -30,23 +30,23 @@ type endpoint struct {
 
 func (s *Server) listEndpoints() []endpoint {
 	const get, post = http.MethodGet, http.MethodPost
-	lookups, exports, statuses := newPool(lookupLimits), newPool(exportLimits), newPool(statusLimits)
+	lookups, exports, statuses := s.budget.newPool(lookupLimits), s.budget.newPool(exportLimits), s.budget.newPool(statusLimits)
 	schedule := func(handle handlerFunc) handlerFunc { return s.scheduleRead(timeslice.Request, handle) }
 	read := func(handle handlerFunc) handlerFunc { return s.refuseConflicts(schedule(handle)) }
 	stream := s.refuseConflicts(s.scheduleRead(timeslice.Stream, s.handleStream))
 	write := func(handle handlerFunc) handlerFunc { return s.requireMember(client.CodeReadOnly, handle) }
 	timed := func(handle handlerFunc) handlerFunc { return s.requireMember(client.CodeNotFound, handle) }
-	followers, links := newPool(evidenceLimits), s.refuseConflicts(s.scheduleRead(timeslice.Stream, s.handleGetLinks))
+	followers, links := s.budget.newPool(evidenceLimits), s.refuseConflicts(s.scheduleRead(timeslice.Stream, s.handleGetLinks))
 	entries := s.refuseConflicts(s.scheduleRead(timeslice.Stream, s.handleGetEntries))
 	outcome := s.newOutcomeHandler(&endpoint{slots: lookups, handle: write(read(s.handleGetOutcome))})
-	streams := newPool(streamLimits)
+	streams, queries := s.budget.newPool(streamLimits), s.budget.newPool(queryLimits)
 	if s.follower != nil {
-		streams = newPool(followerStreamLimits)
+		streams = s.budget.newPool(followerStreamLimits)
 	}
 	return []endpoint{
 		{post, "/v1/bulletins", rolePublish, []string{"timeout"}, nil, write(s.handlePublish)},
 		{post, "/v1/bulletins/batch", rolePublish, []string{"timeout"}, nil, write(s.handlePublishBatch)},
-		{get, "/v1/bulletins", roleReadTopics, queryParameterNames, newPool(queryLimits), read(s.handleQuery)},
+		{get, "/v1/bulletins", roleReadTopics, queryParameterNames, queries, read(s.handleQuery)},
 		{get, "/v1/bulletins/{sender}/{sequence}", roleReadTopics, lookupParameterNames, lookups, read(s.handleGetRecord)},
 		{get, "/v1/bulletins/{sender}/{sequence}/proof", roleReadTopics, lookupParameterNames, lookups, read(s.handleGetProof)},
 		{get, "/v1/outcome", roleReadTopics, []string{"id", "from_time"}, nil, outcome},

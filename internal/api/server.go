@@ -102,8 +102,11 @@ type Server struct {
 	// certificate is nil without TLS.
 	certificate *certificateLoader
 	metrics     *metrics
+	budget      *memoryBudget
 	// uploads bounds the memory of all publish requests in progress, and largeUploads that of the large ones.
 	uploads, largeUploads *pool
+	// uploadMemory charges budget with what largeUploads does not.
+	uploadMemory *pool
 	// decoders bounds the bulk requests that are decoded at once.
 	decoders *pool
 	// responses bounds the memory of the large records and proofs that wait for their clients.
@@ -118,12 +121,14 @@ type Server struct {
 
 // NewServer reads the token and TLS files, and listens. Call Run to serve.
 func NewServer(config Config) (*Server, error) {
+	budget := newMemoryBudget()
 	s := &Server{
 		getBackend: config.GetBackend, follower: config.Follower,
 		logger: cmp.Or(config.Logger, slog.New(slog.DiscardHandler)),
 		audit:  audit.NewLog(config.AuditDirectory), rates: publishRates{startTime: time.Now(), buckets: map[string]ratelimit.Bucket{}},
-		uploads: newPool(uploadLimits), largeUploads: newPool(largeUploadLimits),
-		decoders: newPool(computeDecoderLimits()), responses: newPool(responseLimits), frames: newPool(frameLimits),
+		budget: budget, uploads: newPool(uploadLimits),
+		largeUploads: budget.newPool(largeUploadLimits), uploadMemory: budget.newPool(uploadMemoryLimits),
+		decoders: newPool(computeDecoderLimits()), responses: budget.newPool(responseLimits), frames: budget.newPool(frameLimits),
 	}
 	s.history, s.clusterID = s.getSource().GetHistory(), s.getSource().GetRoster().ClusterID
 	var err error
@@ -136,7 +141,7 @@ func NewServer(config Config) (*Server, error) {
 	if s.certificate, err = newCertificateLoader(config.TLSCertificateFile, config.TLSKeyFile, s.logger); err != nil {
 		return nil, err
 	}
-	if s.listener, err = openListener(config.ListenAddress, s.certificate, s.logger); err != nil {
+	if s.listener, err = openListener(config.ListenAddress, s.certificate, budget, s.logger); err != nil {
 		return nil, fmt.Errorf("api_listen: %w", err)
 	}
 	s.resumed = newResumeListener(s.listener.Addr())

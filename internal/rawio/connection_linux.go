@@ -52,12 +52,10 @@ func (c *rawConnection) Write(buffer []byte) (writtenCount int, err error) {
 }
 
 // TryWrite implements NonBlockingWriter.
-func (c *rawConnection) TryWrite(buffer []byte) int {
-	c.write.isNonBlocking = true
-	byteCount, _ := c.write.transferBytes(buffer)
-	c.write.isNonBlocking = false
-	return byteCount
-}
+func (c *rawConnection) TryWrite(buffer []byte) int { return c.write.tryToTransfer(buffer) }
+
+// TryRead implements NonBlockingReader.
+func (c *rawConnection) TryRead(buffer []byte) int { return c.read.tryToTransfer(buffer) }
 
 // WaitForInput implements InputWaiter.
 func (c *rawConnection) WaitForInput() {
@@ -98,6 +96,13 @@ func newRawOperation(name string, trap uintptr, retryUntilDone func(func(descrip
 	}
 	o.run = func() error { return retryUntilDone(attempt) }
 	return o
+}
+
+func (o *rawOperation) tryToTransfer(buffer []byte) int {
+	o.isNonBlocking = true
+	byteCount, _ := o.transferBytes(buffer)
+	o.isNonBlocking = false
+	return byteCount
 }
 
 func (o *rawOperation) transferBytes(buffer []byte) (int, error) {

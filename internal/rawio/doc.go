@@ -8,6 +8,13 @@ type NonBlockingWriter interface {
 	TryWrite(buffer []byte) int
 }
 
+// NonBlockingReader is implemented by the same results.
+type NonBlockingReader interface {
+	// TryRead returns the number of bytes that the kernel had, and counts as a Read.
+	// After an error or at the end of the input it returns 0, and the next Read fails.
+	TryRead(buffer []byte) int
+}
+
 // InputWaiter is implemented by the result of WrapConnection, where that has an effect.
 type InputWaiter interface {
 	// WaitForInput returns when Read is unlikely to block. It needs little stack and no buffer, and counts as a Read.
