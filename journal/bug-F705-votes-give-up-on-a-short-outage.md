@@ -20,7 +20,7 @@ Such a run had 12 to 82 stamps that ended about 5 s early.
 **Cost.** If all four clients lose their queries, a vote waits up to 150 ms, or 850 ms behind lost polls, as before F606's fix. With 10% loss at one source and a killed member, a publish took 17 / 79 / 165 ms
 (p50, p99, longest) against 17 / 80 / 160 ms. With 10% loss at all sources it took 17 / 42 / 85 against 17 / 38 / 73 ms.
 
-**Still open,** as a part of K80: an outage of over 100 ms that begins with the freeze can suspend the queries. The node cannot tell it from a rate limit.
+An outage of over 100 ms that begins with the freeze still suspended the queries. That part of K80 is [since fixed](bug-K80-outage-at-a-freeze.md), which has raised the bound of 850 ms.
 
 **Tests.** `TestShortOutageAfterACommonFreezeLeavesNoCallWithoutASample` failed before. No call can both outlast its outage of 95 ms and end within 60 ms, so `TestSilentSourceDelaysFewCalls` and
 `TestQueriesOnDemandBackOffFromASilentRateLimit` have their bounds from before F606's fix again: 850 and 350 ms. `TestRandomLossesDelayNoCallBeyondItsTimeout` keeps its 60 ms.

@@ -18,6 +18,7 @@ func (k *Keeper) pollSource(ctx context.Context) {
 	// After a slow or failed query, the next waits as long as its answer could still give a counted reading.
 	longTimeout := max(shortTimeout, min(k.config.Roster.Limits.MaxReadingWidth, k.config.MaxRoundAge))
 	defer k.requests.isSourceResponsive.Store(false)
+	defer k.requests.hasStopped.Store(true)
 	for timeout, lastElapsed := longTimeout, time.Duration(0); ; {
 		isDue := k.waitForPoll(ctx)
 		if ctx.Err() != nil {

@@ -51,6 +51,8 @@ type sampleRequests struct {
 	newest atomic.Pointer[numberedSample]
 	// isSourceResponsive is true if the last poll gave a sample or was the first to time out, and the server does not limit the rate.
 	isSourceResponsive atomic.Bool
+	// hasStopped is true once pollSource has returned.
+	hasStopped atomic.Bool
 	// pollDuration is the greater of the last two polls that gave a sample. A freeze can shorten one.
 	pollDuration atomic.Int64
 	// suspendedUntil is the counter value at which the backoff ends.
@@ -78,6 +80,8 @@ type numberedSample struct {
 	queryNumber uint64
 	// isLost is true if the query gave no sample.
 	isLost bool
+	// outageAt is the counter value at the first loss of the last series that began at a responsive source, or 0.
+	outageAt time.Duration
 	// aheadSince is the counter value from which all samples have been after the trusted time, or 0.
 	aheadSince time.Duration
 	// replaced is closed when a newer result exists.
@@ -113,6 +117,9 @@ func (k *Keeper) publishSample(sample clock.Sample, err error, queryNumber uint6
 		result.aheadSince = previous.aheadSince
 	} else if k.projectSample(sample, now).Earliest > own.Latest {
 		result.aheadSince = cmp.Or(previous.aheadSince, now)
+	}
+	if result.outageAt = previous.outageAt; result.isLost && !previous.isLost && k.IsSourceResponsive(now) {
+		result.outageAt = now
 	}
 	k.requests.newest.Store(result)
 	close(previous.replaced)
@@ -253,23 +260,57 @@ func (k *Keeper) getMaxSampleWait() time.Duration { return checkTimeout + k.conf
 
 // QuerySource takes a sample that begins after the call. For a counter value before the call, getLatest returns a bound
 // on the true time that holds after any freeze, if the source is correct. It returns 0 if the source gives no sample, or is outvoted.
-// The bound omits the result of computeExcessWidth.
+// After an outage, an earlier sample may serve: see waitForOutageEnd. The bound omits the result of computeExcessWidth.
 func (k *Keeper) QuerySource() (getLatest func(counterValue time.Duration) evidence.Time) {
+	var sample *numberedSample
 	if request, isRequested := k.requestSample(); isRequested {
-		if sample, err := k.waitForAnswer(request, k.getMaxSampleWait()); err == nil && !k.isOutvoted(sample) {
-			excess := k.computeExcessWidth(sample.Sample)
-			return func(counterValue time.Duration) evidence.Time {
-				return k.projectSample(sample.Sample, counterValue).Latest.Add(-excess)
-			}
-		}
+		sample, _ = k.waitForAnswer(request, k.getMaxSampleWait()) // It is nil after an error.
 	}
-	return func(time.Duration) evidence.Time { return 0 }
+	if sample == nil {
+		sample = k.waitForOutageEnd()
+	}
+	if sample == nil || k.isOutvoted(sample) {
+		return func(time.Duration) evidence.Time { return 0 }
+	}
+	excess := k.computeExcessWidth(sample.Sample)
+	return func(counterValue time.Duration) evidence.Time {
+		return k.projectSample(sample.Sample, counterValue).Latest.Add(-excess)
+	}
+}
+
+// NeedsSample reports whether a vote must wait for QuerySource at the counter value now. It takes no lock.
+func (k *Keeper) NeedsSample(now time.Duration) bool {
+	return k.IsSourceResponsive(now) || k.mayHideFreeze(k.requests.newest.Load())
+}
+
+// mayHideFreeze reports whether trusted time may rest on samples from before the last outage of
+// the source. That may have begun with a freeze, as in a migration. With f = 0 each publish passes a freeze check.
+func (k *Keeper) mayHideFreeze(newest *numberedSample) bool {
+	return newest.outageAt != 0 && k.config.Roster.GetFaultBound() > 0 && !k.hasRoundOfSamplesAfter(newest.outageAt)
+}
+
+// waitForOutageEnd returns a sample from after the last outage. It returns nil once mayHideFreeze is false, or the node refuses time.
+func (k *Keeper) waitForOutageEnd() *numberedSample {
+	for newest := k.requests.newest.Load(); k.mayHideFreeze(newest) && !k.requests.hasStopped.Load(); newest = k.requests.newest.Load() {
+		if !newest.isLost {
+			return newest
+		} else if _, err := k.GetTime(); err != nil {
+			break
+		}
+		time.Sleep(sampleTimeoutStep)
+	}
+	return nil
+}
+
+// hasRoundOfSamplesAfter reports whether all samples of the newest round are from after counterValue.
+func (k *Keeper) hasRoundOfSamplesAfter(counterValue time.Duration) bool {
+	return k.snapshot.Load().NonceAt > counterValue+2*k.config.PollInterval
 }
 
 // isOutvoted reports whether the source is still after the trusted time, although all samples
 // of the newest round are from after its lead began. A freeze would have moved those too.
 func (k *Keeper) isOutvoted(sample *numberedSample) bool {
-	return sample.aheadSince != 0 && k.snapshot.Load().NonceAt > sample.aheadSince+2*k.config.PollInterval
+	return sample.aheadSince != 0 && k.hasRoundOfSamplesAfter(sample.aheadSince)
 }
 
 // computeExcessWidth returns by how much sample is wider than twice the (f+1)-th narrowest source of the newest round.

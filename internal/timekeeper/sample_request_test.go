@@ -175,9 +175,10 @@ func TestSilentSourceDelaysFewCalls(t *testing.T) {
 			member := startMachines(t, 4)[0]
 			time.Sleep(phase)
 			member.updateState(func() { member.sourceDelay = time.Hour })
-			// The poll after a lost one has twice the timeout.
-			if _, timeoutCount := member.querySourceRepeatedly(t, 1, 3*time.Second, maxLossDelay+2*defaultPollInterval); timeoutCount > 2 {
-				t.Errorf("%d timeouts, expected at most 2", timeoutCount)
+			// The first call lasts until a round has samples from after the outage began.
+			maxDelay := 2*defaultPollInterval + member.keeper.config.MaxRoundAge/2
+			if _, timeoutCount := member.querySourceRepeatedly(t, 1, 3*time.Second, maxDelay); timeoutCount > 1 {
+				t.Errorf("%d timeouts, expected at most 1", timeoutCount)
 			}
 		})
 	}
@@ -187,6 +188,7 @@ func TestSlowSourceDelaysACallByTwoRoundTripsAtMost(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		machines := startMachines(t, 4)
 		updateMachines(machines[:1], sourceFaults["slow"])
+		machines[0].expectSampleWithin(t, maxLossDelay) // Until a poll has measured the round trip, it looks like an outage.
 		machines[0].querySourceRepeatedly(t, 2, 3*time.Second, 2*machines[0].sourceDelay)
 	})
 }

@@ -8,19 +8,25 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/hillcrest-clearing/quorate/evidence"
 	"github.com/hillcrest-clearing/quorate/internal/testkit/knownbug"
 )
 
+const freezeLength = 5 * time.Second
+
 // findStaleVotes freezes machines, and returns an error if more than f votes after delay then end before the resume.
-// A vote's latest is the maximum of trusted time and the result of QuerySource.
+// A vote's latest is the maximum of trusted time and, if NeedsSample, the result of QuerySource.
 func findStaleVotes(machines []*machine, delay time.Duration) error {
-	resumedAt := freezeMachines(machines, 5*time.Second)
+	resumedAt := freezeMachines(machines, freezeLength)
 	time.Sleep(delay)
 	var group sync.WaitGroup
 	var staleCount atomic.Int64
 	for _, member := range machines {
 		group.Go(func() {
-			sourceLatest := member.keeper.QuerySource()(member.Read())
+			var sourceLatest evidence.Time
+			if member.keeper.NeedsSample(member.Read()) {
+				sourceLatest = member.keeper.QuerySource()(member.Read())
+			}
 			if interval, hasTime := member.keeper.GetInterval(); hasTime && max(interval.Latest, sourceLatest) < resumedAt {
 				staleCount.Add(1)
 			}
@@ -68,6 +74,27 @@ func TestCommonFreezeWithRateLimitedSourcesGivesNoStaleVoteTimes(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		knownbug.ExpectFailure(t, "K80", findStaleVotes(startMachinesWithPollInterval(t, 4, limitedPollPeriod), 0))
 	})
+}
+
+// The loss of all queries for 100 ms suspends the queries on demand. Some votes begin during that suspension.
+func TestCommonFreezeWithAnOutageOfTheSourcesGivesNoStaleVoteTimes(t *testing.T) {
+	for _, outage := range []time.Duration{200 * time.Millisecond, 600 * time.Millisecond, time.Minute} {
+		for delay := time.Duration(0); delay < 3*time.Second; delay += delay/2 + sampleTimeout {
+			synctest.Test(t, func(t *testing.T) {
+				machines := startMachines(t, 4)
+				endsAt := time.Now().Add(freezeLength + outage)
+				updateMachines(machines, func(member *machine) { member.isQueryLost = func() bool { return time.Now().Before(endsAt) } })
+				var earlierVotes sync.WaitGroup
+				defer earlierVotes.Wait()
+				for _, member := range machines {
+					earlierVotes.Go(func() { time.Sleep(freezeLength); member.keeper.QuerySource() })
+				}
+				if err := findStaleVotes(machines, delay); err != nil {
+					t.Errorf("%s after the start of an outage of %s: %v", delay, outage, err)
+				}
+			})
+		}
+	}
 }
 
 // Until a round has shown otherwise, the lead may be a freeze.
