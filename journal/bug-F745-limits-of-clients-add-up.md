@@ -39,12 +39,13 @@ The first runs on real nodes showed what else had to change:
 | 4,300 requests without a lease waited for the mutex of `BeginPublish`. | A small request reserves first, and skips that if it is refused. The reservation does not wait, so the arrival is noted as early as before. |
 | 5,700 TLS buffers of 8 KiB counted as small, since a part was in use at the read: 284 and 290 MiB. | The threshold is 5 KiB in place of 6. |
 
-Peak RSS at one node of four, on 30 shared virtual cores at a load average of 110 to 490:
+Peak RSS at one node of four, on 30 shared virtual cores at a load average of 80 to 490:
 
 | Load | Before | After |
 | --- | --- | --- |
 | The table above | 503 MiB | 227 to 229 MiB |
-| 8,000 TLS publishers with batches of 50 | 403 to 430 MiB | 228, 233 and 265 MiB |
+| 8,000 TLS publishers with batches of 50 | 400 to 430 MiB | 228, 233, 256 and 265 MiB |
+| 8,000 TLS publishers of single bulletins, 106,318 accepted in 12 s before and 104,417 after, with 15,908 refusals | 255 MiB | 191 MiB |
 | The same without TLS, with 25,500 to 25,800 batches in 12 s before and 23,700 to 27,500 after | 228 and 230 MiB | 206 and 212 MiB |
 | Stalled clients of all kinds, then 2,500 new connections, then batches of 16 MiB | Not run | 251 and 265 MiB |
 | `overload limits` | 187 MiB | 187 MiB, without a refusal |
@@ -59,7 +60,7 @@ Three pairs of simultaneous runs over TLS had no difference beyond the noise:
 | 500 replays, MiB in 3 s | 184, 43, 316 | 151, 67, 361 |
 
 **Cost.** Clients of several kinds get 429 earlier. Beside 8,000 TLS connections a node serves about 100 streams, and refuses a batch of 16 MiB. TLS connections with requests of 4 to 5 KiB now count among those with large buffers.
-8,000 TLS publishers of 11 kB batches do not fit with their buffers, so they reconnect more often and fewer are in progress. In the run with the most processor time, 4,587 batches were accepted in 15 s in place of 19,418. In two others the counts were within 12%.
+8,000 TLS publishers of 11 kB batches do not fit with their buffers, so they reconnect more often and fewer are in progress. In the two runs with the most processor time, 4,587 and 7,711 batches were accepted in place of 19,418 and 14,096. In two on a starved host the counts were within 12%.
 
 **Still open.** The last order of loads, and those publishers, can end just above 256 MiB, and a larger group needs more beside it. Connections without a token are charged as idle ones, although 2,048 unfinished headers added over 60 MiB.
 By calculation, a follower's reserved streams add up to 120 MiB. Connections that stay in net/http after a chunked response, and the pages of searches and exports, are not charged either.
