@@ -96,6 +96,9 @@ func (d *adopter) requireUpperFiles() error {
 
 // checkUpperFiles returns a periodfile.ErrMissing if a missing file has links above the heads, and within Ends.
 func (d *adopter) checkUpperFiles(linkCount uint64) error {
+	if err := d.files.CheckNestedArchive(); err != nil {
+		return err
+	}
 	inventory, err := d.files.ListInventory(false)
 	if err != nil {
 		return err

@@ -37,12 +37,16 @@ func CheckRoot(fileSystem disk.FS, root string, rosters *evidence.RosterFile) er
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
-	if slices.Contains(names, MarkerName) ||
-		hasMatchingFile(fileSystem, root, rosters.IsArchiveOfGroup, NamePrefix+"*", "[0-9]*", "*.export") {
+	if slices.Contains(names, MarkerName) || hasGroupFile(fileSystem, root, rosters) {
 		return nil
 	}
 	return fmt.Errorf("%s has neither the file %s nor an archive file of this group: "+
 		"mount or restore it, or run `quorate archive init` for a new one", root, MarkerName)
+}
+
+// hasGroupFile reports whether a Directory in root has an archive file of the group of rosters.
+func hasGroupFile(fileSystem disk.FS, root string, rosters *evidence.RosterFile) bool {
+	return hasMatchingFile(fileSystem, root, rosters.IsArchiveOfGroup, NamePrefix+"*", "[0-9]*", "*.export")
 }
 
 // hasMatchingFile applies isMatchingFile to the paths below path whose elements match patterns.
