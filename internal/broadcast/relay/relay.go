@@ -14,6 +14,10 @@ import (
 // invalidVotePenalty is how long a relay ignores a voter after an invalid signature.
 const invalidVotePenalty = time.Minute
 
+// maxUnsyncedBytes pauses the blocks of a relay whose disk lags, so that the group replaces it. The other voters
+// suffice for its certificates. It is twice the limit at which a node pauses its peers' input.
+const maxUnsyncedBytes = 64 << 20
+
 // Chains is this member's view of all senders' chains.
 type Chains interface {
 	GetHead(sender int) evidence.Head
@@ -25,6 +29,7 @@ type Voter interface {
 	CanVote(round evidence.Time) bool
 	CanPropose(sender int) bool
 	AdmitsEntry(entry evidence.Entry) bool
+	GetUnsyncedBytes() int64
 	BuildConfirmation(sender, index int, round evidence.Time) (confirmation wire.Confirmation, isAcceptable bool)
 }
 
@@ -293,7 +298,8 @@ func (r *Relay) sendUnsent() {
 }
 
 func (r *Relay) computeBlockTime() time.Duration {
-	if r.queue.itemCount == 0 || r.isRetiring || !r.ports.Voter.CanVote(r.arrivals.getEarliestRound()) {
+	isPaused := r.isRetiring || r.ports.Voter.GetUnsyncedBytes() > maxUnsyncedBytes
+	if r.queue.itemCount == 0 || isPaused || !r.ports.Voter.CanVote(r.arrivals.getEarliestRound()) {
 		return local.Never
 	}
 	return max(r.idleUntil, r.pacer.computeBlockTime(r.listInFlight(), &r.queue, r.isGroupRelay))

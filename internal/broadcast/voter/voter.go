@@ -71,6 +71,9 @@ func NewVoter(state *State, ports Ports) *Voter {
 	}
 }
 
+// GetUnsyncedBytes returns the approximate size of this member's changes that are not on disk.
+func (v *Voter) GetUnsyncedBytes() int64 { return v.state.writes.GetUnsyncedBytes() }
+
 // CanVote reports whether the member may vote on a block of round, now or once that has begun. Every
 // vote on a block thus falls within BlockLifetime of every other one.
 func (v *Voter) CanVote(round evidence.Time) bool {
