@@ -44,7 +44,7 @@ var behaviors = map[string][]tactic{
 	"slow-relay":             {obstructFailover, delayConstantly},
 	"stalling-relay":         {obstructFailover, delayPeriodically},
 
-	"frame-relays":     {obstructFailover, frameRelays, delayConstantly},
+	"frame-relays":     {obstructFailover, frameRelays, withholdBlocksUntilFraming, delayConstantly},
 	"withhold-tickets": {obstructFailover, frameRelays, withholdTickets, withholdBlocks},
 	"split-tickets":    {obstructFailover, frameRelays, splitTickets, withholdBlocks},
 	"late-stall":       {obstructFailover, frameRelays, stallLate},

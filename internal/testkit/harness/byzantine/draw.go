@@ -37,7 +37,8 @@ type draws struct {
 	complainer          complainer
 	// lowest is the lowest ticket that was shown for term, or nil. own is nil once it has been shown.
 	lowest, own *wire.Ticket
-	hasFramed   bool
+	// hasFramed is for this term, and hasEverFramed for all.
+	hasFramed, hasEverFramed bool
 	// divertedAt is when divertBatch last acted in this term, or zero.
 	divertedAt time.Time
 	// previousRelay cannot win term, so its ticket must not keep the other faulty members from showing theirs. It may be noMember.
@@ -112,6 +113,20 @@ func frameRelays(m *member) {
 	d := m.getDraws()
 	d.isFraming, d.framingAge = true, max(d.framingAge, ticketSpreadTime)
 	filterSent(m, d.divertBatch)
+}
+
+// withholdBlocksUntilFraming makes the group turn to an honest relay once. A faulty relay that is tolerated could keep its term for
+// the whole run. A mixed attack has other relays that fail.
+func withholdBlocksUntilFraming(m *member) {
+	d := m.getDraws()
+	m.outgoing = append(m.outgoing, func(_ int, data []byte) bool {
+		if m.isMixed || wire.Kind(data[0]) != wire.KindBlock {
+			return true
+		}
+		d.mutex.Lock()
+		defer d.mutex.Unlock()
+		return d.hasEverFramed
+	})
 }
 
 // divertBatch keeps one submission in each second from a framed relay, and sends it to all witnesses instead. With the
@@ -256,7 +271,7 @@ func (d *draws) showTicket() {
 func (d *draws) frameRelay() {
 	if d.isFraming && !d.hasFramed && d.lowest != nil && slices.Contains(d.honest, d.lowest.Member) &&
 		time.Since(d.startedAt) >= d.framingAge {
-		d.hasFramed, d.divertedAt = true, time.Time{}
+		d.hasFramed, d.hasEverFramed, d.divertedAt = true, true, time.Time{}
 	}
 	if d.hasFramed {
 		d.complainer.renewComplaint(d.member, d.term+1)

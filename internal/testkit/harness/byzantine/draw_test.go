@@ -69,3 +69,24 @@ func TestNextFaultyRelayResumesTheDelaySearch(t *testing.T) {
 		}
 	}
 }
+
+func TestFramingRelayWithholdsBlocksUntilAnHonestRelayIsFramed(t *testing.T) {
+	m := startFaultyMember(t, "frame-relays", 0, func(int, []byte) {})
+	sendBlock := func() (isRelayed bool) {
+		m.search.hasRelayed = false
+		m.sendFiltered(2, []byte{byte(wire.KindBlock)})
+		return m.search.hasRelayed
+	}
+	if sendBlock() {
+		t.Error("the first relay sends a block, expected none, so that an honest member gets a term")
+	}
+	m.startTerm(1)
+	m.acceptIncoming(2, wire.Append(nil, &wire.Term{Number: 1, Ticket: &wire.Ticket{Member: 2}}))
+	m.draws.framingAge = 0
+	if m.draws.frameRelay(); m.actionCount.Load() == 0 {
+		t.Error("the action count is 0, expected a complaint of the honest relay")
+	}
+	if m.startTerm(2); !sendBlock() {
+		t.Error("the member sends no block after it has framed a relay, expected a delayed one")
+	}
+}
