@@ -20,3 +20,5 @@ the finisher spreads it anyway. Adding the incarnation to each tip would let a n
 The check's faulty member was rebuilt without a field of the id query that no longer exists, which these attacks do not use.
 
 **Cost.** None. Each peer that reports a contradicted tip is asked for its chain once.
+
+**On two phases** (K347), the eviction is `TestRejoinMergesAForkInEitherOrder`. It fails if a tip counts only while this node locks that very link. The first test fails without the proof of a contradiction.

@@ -17,3 +17,6 @@ In groups below 16 the random part of the delay is shorter: the first of three t
 **Tests.** `TestFinisherConfirmsAnOverdueLinkOfAStreamThatStaysAWindowBehind` in `catchup`, and `TestOverdueLinkIsConfirmedBeforeAHeadThatVotersMayLack` in `relay`.
 
 **Cost.** Under this attack, a few more small blocks a second.
+
+**On two phases** (K347), `TestMembersStayLiveIfASenderKeepsTheRelayOneLinkAhead` runs the attack in the simulator. Without the finisher, a member is not current for 7.9 s of 10, and for 4 s if each new lock restarts its timer.
+The two original causes no longer suffice: no new link delivers an old one, and a finisher other than the relay has the voters' head. With both put back, the test passes.
