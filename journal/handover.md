@@ -79,7 +79,7 @@ The slow runs had 4 to 7 changes of relay and a busy host. On this machine, `alt
 The target of twice the usual p99 is missed.
 
 A sender that begins to relay for itself stays with that for 10 s, even under an honest relay. It shares that rate with the liars, got one block in 500, and refused bulletins.
-Returning as soon as the relay certifies one of its links is untried.
+It now [returns once the relay serves it](bug-F860-sender-stays-with-self-relaying.md).
 
 The strongest liar sends timely certificates of nothing, so only the senders notice it: 150 to 250 for each faulty term, and the liars win a third of the draws.
 One such term delays more than 1% of the bulletins of 10 s. Faulty senders can also use their legal rate, which no rule on certificates affects.

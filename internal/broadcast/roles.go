@@ -258,8 +258,12 @@ func (r *roles) handleCertificate(from int, certificate *evidence.Certificate) {
 	if certificate == nil || certificate.Relay != from {
 		return
 	}
+	ownHeight := r.state.GetDeliveredHeight(r.member.Self)
 	r.election.HandleCertificate(from, r.ledger.HandleCertificate(certificate, r.isGroupRelay(from) || from == r.member.Self))
 	r.confirmations.HandleCertificate(from)
+	if r.state.GetDeliveredHeight(r.member.Self) > ownHeight {
+		r.sender.HandleRelayConfirmation(from)
+	}
 }
 
 func (r *roles) handleSupply(from int, supply *wire.Supply) {

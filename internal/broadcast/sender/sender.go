@@ -224,6 +224,9 @@ func (s *Sender) HandleLocked(link *evidence.Link, relay int) {
 	s.submitter.forwardEntries()
 }
 
+// HandleRelayConfirmation follows a certificate of relay that has confirmed a link of this member.
+func (s *Sender) HandleRelayConfirmation(relay int) { s.submitter.recordConfirmation(relay) }
+
 // HandleConfirmed follows the confirmation of a link of this member. Any but a proposal ends the incarnation: an orphan's,
 // or that of another process, which shares the opening entry if it is a copy of this one's memory.
 func (s *Sender) HandleConfirmed(link *evidence.Link) {

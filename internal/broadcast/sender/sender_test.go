@@ -266,6 +266,30 @@ func TestOmittedSenderRelaysForItselfUntilTheNextTerm(t *testing.T) {
 	roletest.RequireEqual(t, "count of own relay's entries", len(s.selfRelayed), 0)
 }
 
+func TestSenderThatRelaysForItselfReturnsToARelayThatServesItsOffer(t *testing.T) {
+	s, _ := startSender(t)
+	batch := s.propose(1)
+	s.isLeftOmitted = true
+	s.Tick()
+	s.isLeftOmitted = false
+	requireOffer := func(confirmer int, expected ...evidence.Entry) {
+		t.Helper()
+		s.takeEntries()
+		s.HandleRelayConfirmation(confirmer)
+		s.Tick()
+		roletest.RequireElements(t, "entries for the group's relay", s.takeEntries(), expected...)
+		roletest.RequireEqual(t, "isRelayingItself", s.submitter.isRelayingItself, true)
+	}
+	requireOffer(roletest.Self)
+	for range offerBurst {
+		requireOffer(roletest.Relay, batch)
+	}
+	requireOffer(roletest.Relay)
+	s.lock(batch)
+	s.Tick()
+	roletest.RequireEqual(t, "isRelayingItself after the relay's echo certificate", s.submitter.isRelayingItself, false)
+}
+
 func TestSenderThatRelaysItsOpeningEntryReturnsToTheRelay(t *testing.T) {
 	s := newTestedSender(t)
 	opening, _ := s.waitForOpening()

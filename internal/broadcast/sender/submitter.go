@@ -7,6 +7,7 @@ import (
 	"github.com/hillcrest-clearing/quorate/evidence"
 	"github.com/hillcrest-clearing/quorate/internal/broadcast/chain"
 	"github.com/hillcrest-clearing/quorate/internal/broadcast/local"
+	"github.com/hillcrest-clearing/quorate/internal/ratelimit"
 	"github.com/hillcrest-clearing/quorate/internal/wire"
 )
 
@@ -18,6 +19,8 @@ const (
 	omittedAttemptCount = 2
 	// selfRelayLifetimeCount is the number of block lifetimes after which a sender that relays for itself tries the group's relay again.
 	selfRelayLifetimeCount = 5
+	// Meanwhile it may offer that relay entries once in such a time, after offerBurst. A faulty relay can use each for a delay.
+	offerBurst = 8
 	// lateWitnessCount random peers get the entries of a first report, and one gets each other submission for some time after that.
 	// A faulty relay must serve a sixth of all peers, so candidateWitnessCount get an entry that stays overdue.
 	lateWitnessCount, candidateWitnessCount = 2, 6
@@ -26,7 +29,7 @@ const (
 )
 
 // submitter hands the outstanding entries to the group's relay, and repeats them while there is no progress. If the
-// group keeps a relay that omits this member, it relays them itself instead, for some time or until the next relay.
+// group keeps a relay that omits this member, it relays them itself instead, for some time, or until that relay serves it or is replaced.
 type submitter struct {
 	member           *local.Member
 	ports            Ports
@@ -34,6 +37,9 @@ type submitter struct {
 	relay            int
 	isRelayingItself bool
 	selfRelayUntil   time.Duration
+	// isOfferDue and hasOffered are the state of offerEntries in this period of self-relaying.
+	isOfferDue, hasOffered bool
+	offerRate              ratelimit.Bucket
 	// wasOpening is true if self-relaying began before the incarnation was open. It ends then, since a start delays even an honest relay.
 	wasOpening bool
 	// attemptCount counts the repetitions since the last progress, and attemptedAt is the time of the later of the two.
@@ -60,6 +66,26 @@ func (s *submitter) recordEcho(relay int) {
 	s.recordProgress()
 	if s.nextWitnessesAt = 0; relay == s.relay {
 		s.ports.Election.WithdrawOmission()
+		if s.hasOffered {
+			s.selfRelayUntil = s.member.Now.Counter
+		}
+	}
+}
+
+// recordConfirmation follows a certificate of relay that has confirmed a link of this member.
+func (s *submitter) recordConfirmation(relay int) { s.isOfferDue = s.isOfferDue || relay == s.relay }
+
+func (s *submitter) getSelfRelayTime() time.Duration {
+	return selfRelayLifetimeCount * s.member.Roster.Limits.BlockLifetime
+}
+
+// offerEntries gives the group's relay the oldest entries too, once it has confirmed a self-relayed link. Its echo certificate then ends
+// self-relaying, for which the faulty members can leave one block in 2f+2 cycles. An overloaded honest relay seems to omit senders too.
+func (s *submitter) offerEntries() {
+	unlocked, interval := s.listUnlocked(), s.getSelfRelayTime()
+	if s.isOfferDue && len(unlocked) > 0 && s.offerRate.TryCharge(s.member.Now.Counter, interval, offerBurst*interval) {
+		s.isOfferDue, s.hasOffered = false, true
+		s.member.Send(s.relay, &wire.Submit{Entries: listOldestEntries(unlocked)})
 	}
 }
 
@@ -271,9 +297,12 @@ func (s *submitter) tick(isBlocked bool) {
 		return
 	}
 	if !s.isRelayingItself && s.ports.Election.IsLeftOmitted() {
-		s.isRelayingItself, s.selfRelayUntil = true, member.Now.Counter+selfRelayLifetimeCount*member.Roster.Limits.BlockLifetime
-		s.wasOpening = !s.pipeline.isOpen
+		s.isRelayingItself, s.selfRelayUntil = true, member.Now.Counter+s.getSelfRelayTime()
+		s.wasOpening, s.isOfferDue, s.hasOffered = !s.pipeline.isOpen, false, false
 		s.repeatProposals()
+	}
+	if s.isRelayingItself && s.relay != member.Self {
+		s.offerEntries()
 	}
 	// However slow the links are, a block has its certificate or has expired within its lifetime.
 	baseDelay := min(3*member.RelayTimeout+2*member.StallTolerance, max(maxRetryInterval, 3*member.Timing.AnswerWindow/2))
