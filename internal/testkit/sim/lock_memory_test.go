@@ -4,6 +4,7 @@ import (
 	"math"
 	"strconv"
 	"testing"
+	"time"
 
 	"github.com/hillcrest-clearing/quorate/evidence"
 	"github.com/hillcrest-clearing/quorate/internal/broadcast"
@@ -90,17 +91,23 @@ func testAbandonedLinks(t *testing.T, memberCount int) {
 	senders, initialSize := node.ranking[:node.GetFaultBound()], testheap.MeasureSize()
 	requireBoundedHeap := func(phase string, lockCount int) {
 		t.Helper()
-		// The limit allows 32 MiB for the locks and the caches, 8 MiB for the log's buffer, and 128 KiB of headers for each sender.
-		size, limit := testheap.MeasureSize()-initialSize, int64(40<<20)
+		// The limit allows 24 MiB for the locks and the log's buffer, and 128 KiB of headers for each sender. Until its end,
+		// a checkpoint also holds the 20 MiB of locks that were in memory at its start, and 12 MiB of buffers.
+		const checkpointBytes = 32 << 20
+		size, limit := testheap.MeasureSize()-initialSize, int64(24<<20)
 		for _, sender := range senders {
 			status := node.engine.GetStreamStatus(sender)
 			if limit += 128 << 10; status.LockCount != lockCount {
 				t.Fatalf("%s: sender %d has %d locks, expected %d", phase, sender, status.LockCount, lockCount)
 			}
 		}
-		if t.Logf("%s: the node retains %d MiB", phase, size>>20); size > limit {
-			t.Errorf("%s: heap has %d bytes, expected at most %d", phase, size, limit)
+		for deadline := time.Now().Add(2 * time.Minute); size > limit; size = testheap.MeasureSize() - initialSize {
+			if size > limit+checkpointBytes || time.Now().After(deadline) {
+				t.Fatalf("%s: heap has %d bytes, expected at most %d, and %d more during a checkpoint", phase, size, limit, checkpointBytes)
+			}
+			time.Sleep(20 * time.Millisecond)
 		}
+		t.Logf("%s: the node retains %d MiB", phase, size>>20)
 	}
 
 	nonce := node.startFromDirectory(directory)
