@@ -66,3 +66,20 @@ Under wide sources, 7 of 48 runs had one, the same seven as without this fix: se
 A node could refuse in both here too, if it kept the envelope across a gap after which the offsets are unchanged. That was not built. Each refusal in run A would last until the drift allowance covers `d`, and a restart of a peer, which has a new counter, would leave the same gap.
 
 **Tests.** `TestCoveredLieIsRefusedOnSlowLinks` failed before in all four cases. `TestCoveredLieIsRefusedAfterAPartition` is expected to fail.
+
+## Review on real processes
+
+Four members had round trips of 40 ms. Their sources were wide for 30 s, and some then told a precise lie of 0.4 s for 10 s. Each cell is one run:
+
+| Wrong answers | Before | Now |
+| --- | --- | --- |
+| Two sources lie | 15 | 0 |
+| All lie | 0 | 0 |
+| All lie, after pauses, changing delays and a rate error of 150 ppm | 207 | 0 |
+| Two lie, after a partition of 5 s | 21 | 20 |
+| All lie, after that partition | 0 | 0 |
+
+Sources that became precise and correct caused no refusal, also after those pauses and delays. After the believed lie, the group still refused 9 s after the sources' repair.
+
+The last pair of runs is equal at every node, but does not show that the remainder is necessary. It needs a gap of `n/f` repair delays, 10 s at four members, whereas the comparison starts anew after one.
+The partition above and the marked test last only two. And a refusal in both runs is allowed, as in the fixed case. So the remainder is a fix that has not been built.

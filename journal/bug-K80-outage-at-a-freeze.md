@@ -31,6 +31,8 @@ No publish was refused. Larger groups were not measured.
 - `TestSilentSourceDelaysFewCalls` allows one delayed call of 1.5 s, in place of two of 850 ms.
 - `TestSlowSourceDelaysACallByTwoRoundTripsAtMost` allows 350 ms for the first call after a source has become slow, and requires a sample from it. The later calls keep their bound.
 
+A review [found both changes avoidable](bug-F866-one-silent-source-stops-publishing.md#review-of-the-two-eased-tests), and has undone them. It also found [F865](bug-F865-failing-sources-hide-a-freeze.md).
+
 ## Still open
 
 More than `f` members send no queries when the freeze begins: their sources limit the rate, or an earlier outage has suspended the queries, for up to an hour if it looked like a ban. Let `S` be a quorum with the sender and the relay, in which `f+1` send none.
@@ -41,3 +43,10 @@ More than `f` members send no queries when the freeze begins: their sources limi
 Until its next poll, each of those members has the same memory, counter values and messages in both. So a vote before that poll is the same, and ends `d` early in run B. In run A an earlier query may exceed the server's limit.
 The poll does separate the runs, so this is a choice of cost. A wait for it [was measured](bug-K80-F556-F558-samples-for-every-statement.md#f556-no-default-has-all-three): a median publish of 966 ms, and 20% refused.
 At the poll period of 2 s that a stock ntpsec needs, the wait reaches `block_lifetime`, so blocks would expire. `TestCommonFreezeWithRateLimitedSourcesGivesNoStaleVoteTimes` is expected to fail.
+
+**Review of that pair.** It holds for sources that limit the rate. In run B the other members of `S` do see the freeze, but they are at most `f`, and so could be liars. If they are honest and `d` exceeds the voting time, they withhold their votes,
+so a long freeze needs a whole quorum that is faulty or sends no queries.
+
+It does not cover the suspension after an outage. Such a server limits nothing, and the suspension is the node's own guess. The polls are 250 ms apart there, so a wait for one would be slow, but below `block_lifetime`.
+That case needs only ordinary faults: all sources were silent for 4 s, and a freeze about 12 s after their return gave 74 and 32 early stamps in 2 of 2 runs. It is open, and no fix was tried. `TestCommonFreezeAfterAnEarlierOutageGivesNoStaleVoteTimes` is expected to fail.
+A shorter first suspension would narrow it, at the price of more bans by a server that does limit the rate (F556).

@@ -163,6 +163,7 @@ func startMachinesWithPollInterval(t *testing.T, memberCount int, pollInterval t
 		}
 		member.keeper, machines[self] = New(config), member
 	}
+	t.Cleanup(func() { time.Sleep(2 * checkTimeout) }) // A running and a queued freeze check can outlast their callers.
 	t.Cleanup(group.Wait)
 	for _, member := range machines {
 		group.Go(func() { _ = member.keeper.Run(t.Context()) })

@@ -26,6 +26,7 @@ func (k *Keeper) pollSource(ctx context.Context) {
 		}
 		startedAt := k.config.Counter.Read()
 		queryNumber := k.requests.startQuery(startedAt)
+		k.requests.wasResponsive = k.IsSourceResponsive(startedAt)
 		if !isDue && k.config.Roster.GetFaultBound() > 0 {
 			k.runOptionalQuery(ctx, startedAt, queryNumber)
 			continue

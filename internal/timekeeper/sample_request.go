@@ -72,6 +72,8 @@ type sampleRequests struct {
 	// banHold is the suspension for the last ban, or 0. It lasts until the counter value banHoldEndsAt.
 	banHold, banHoldEndsAt time.Duration
 	lossDebt, answerCount  int
+	// wasResponsive is the result of IsSourceResponsive at the start of the last query, whose own failure can suspend the requests.
+	wasResponsive bool
 }
 
 // numberedSample is the result of the query with the number queryNumber, which starts at 1.
@@ -80,6 +82,8 @@ type numberedSample struct {
 	queryNumber uint64
 	// isLost is true if the query gave no sample.
 	isLost bool
+	// isFromPeers is true for the result of a freeze check, which is as wide as the freeze that it reveals. It has no queryNumber.
+	isFromPeers bool
 	// outageAt is the counter value at the first loss of the last series that began at a responsive source, or 0.
 	outageAt time.Duration
 	// aheadSince is the counter value from which all samples have been after the trusted time, or 0.
@@ -118,7 +122,9 @@ func (k *Keeper) publishSample(sample clock.Sample, err error, queryNumber uint6
 	} else if k.projectSample(sample, now).Earliest > own.Latest {
 		result.aheadSince = cmp.Or(previous.aheadSince, now)
 	}
-	if result.outageAt = previous.outageAt; result.isLost && !previous.isLost && k.IsSourceResponsive(now) {
+	// A kiss-of-death is no outage: the next poll of a shared server would be too late for every vote.
+	isLimit := errors.Is(err, timesource.ErrRateLimited) || errors.Is(err, timesource.ErrDenied)
+	if result.outageAt = previous.outageAt; result.isLost && !previous.isLost && !isLimit && k.requests.wasResponsive {
 		result.outageAt = now
 	}
 	k.requests.newest.Store(result)
@@ -260,7 +266,7 @@ func (k *Keeper) getMaxSampleWait() time.Duration { return checkTimeout + k.conf
 
 // QuerySource takes a sample that begins after the call. For a counter value before the call, getLatest returns a bound
 // on the true time that holds after any freeze, if the source is correct. It returns 0 if the source gives no sample, or is outvoted.
-// After an outage, an earlier sample may serve: see waitForOutageEnd. The bound omits the result of computeExcessWidth.
+// After an outage, an earlier sample or the peers' may serve: see waitForOutageEnd. The bound omits the result of computeExcessWidth.
 func (k *Keeper) QuerySource() (getLatest func(counterValue time.Duration) evidence.Time) {
 	var sample *numberedSample
 	if request, isRequested := k.requestSample(); isRequested {
@@ -272,7 +278,10 @@ func (k *Keeper) QuerySource() (getLatest func(counterValue time.Duration) evide
 	if sample == nil || k.isOutvoted(sample) {
 		return func(time.Duration) evidence.Time { return 0 }
 	}
-	excess := k.computeExcessWidth(sample.Sample)
+	var excess time.Duration
+	if !sample.isFromPeers {
+		excess = k.computeExcessWidth(sample.Sample)
+	}
 	return func(counterValue time.Duration) evidence.Time {
 		return k.projectSample(sample.Sample, counterValue).Latest.Add(-excess)
 	}
@@ -289,17 +298,36 @@ func (k *Keeper) mayHideFreeze(newest *numberedSample) bool {
 	return newest.outageAt != 0 && k.config.Roster.GetFaultBound() > 0 && !k.hasRoundOfSamplesAfter(newest.outageAt)
 }
 
-// waitForOutageEnd returns a sample from after the last outage. It returns nil once mayHideFreeze is false, or the node refuses time.
+// waitForOutageEnd returns a sample from after the last outage, or one that a freeze check has taken from the
+// sources of f+1 peers. It returns nil once mayHideFreeze is false, or the node refuses time.
 func (k *Keeper) waitForOutageEnd() *numberedSample {
+	var confirmed chan *numberedSample
 	for newest := k.requests.newest.Load(); k.mayHideFreeze(newest) && !k.requests.hasStopped.Load(); newest = k.requests.newest.Load() {
 		if !newest.isLost {
 			return newest
 		} else if _, err := k.GetTime(); err != nil {
 			break
 		}
-		time.Sleep(sampleTimeoutStep)
+		if confirmed == nil {
+			confirmed = make(chan *numberedSample, 1)
+			go k.sendConfirmedSample(confirmed)
+		}
+		select {
+		case sample := <-confirmed:
+			return sample
+		case <-time.After(sampleTimeoutStep):
+		}
 	}
 	return nil
+}
+
+// sendConfirmedSample sends the result of a freeze check, if that succeeds. A peer in an outage replies only after its own wait.
+func (k *Keeper) sendConfirmedSample(confirmed chan<- *numberedSample) {
+	startedAt := k.config.Counter.Read()
+	if answer, err := k.ConfirmTime(context.Background()); err == nil {
+		estimate := clock.NewEstimate(answer.Interval, startedAt, k.config.Counter.Read())
+		confirmed <- &numberedSample{Sample: clock.Sample{Estimate: estimate}, isFromPeers: true}
+	}
 }
 
 // hasRoundOfSamplesAfter reports whether all samples of the newest round are from after counterValue.

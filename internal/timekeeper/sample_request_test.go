@@ -168,6 +168,9 @@ func TestUnresponsiveSourceDelaysFewCalls(t *testing.T) {
 // maxLossDelay is the wait for a lost poll and two repetitions.
 const maxLossDelay = defaultPollInterval + 2*sampleTimeout
 
+// maxOutageDelay adds the poll after a lost one, which has twice the timeout, and a round trip to the peers.
+const maxOutageDelay = maxLossDelay + 2*defaultPollInterval + 2*messageDelay
+
 // Depending on the phase, the first lost query is a poll or on demand.
 func TestSilentSourceDelaysFewCalls(t *testing.T) {
 	for phase := time.Duration(0); phase < defaultPollInterval; phase += sampleTimeout {
@@ -175,20 +178,27 @@ func TestSilentSourceDelaysFewCalls(t *testing.T) {
 			member := startMachines(t, 4)[0]
 			time.Sleep(phase)
 			member.updateState(func() { member.sourceDelay = time.Hour })
-			// The first call lasts until a round has samples from after the outage began.
-			maxDelay := 2*defaultPollInterval + member.keeper.config.MaxRoundAge/2
-			if _, timeoutCount := member.querySourceRepeatedly(t, 1, 3*time.Second, maxDelay); timeoutCount > 1 {
-				t.Errorf("%d timeouts, expected at most 1", timeoutCount)
+			if _, timeoutCount := member.querySourceRepeatedly(t, 1, 3*time.Second, maxOutageDelay); timeoutCount > 2 {
+				t.Errorf("%d timeouts, expected at most 2", timeoutCount)
 			}
 		})
 	}
+}
+
+// No round has n-f readings, so only the peers' sources can end the wait.
+func TestSilentSourceBesideAnAbsentMemberDelaysFewCalls(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		machines := startMachines(t, 4)
+		machines[3].updateState(func() { machines[3].isIsolated = true })
+		machines[0].updateState(func() { machines[0].sourceDelay = time.Hour })
+		machines[0].querySourceRepeatedly(t, 1, time.Second, maxOutageDelay)
+	})
 }
 
 func TestSlowSourceDelaysACallByTwoRoundTripsAtMost(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		machines := startMachines(t, 4)
 		updateMachines(machines[:1], sourceFaults["slow"])
-		machines[0].expectSampleWithin(t, maxLossDelay) // Until a poll has measured the round trip, it looks like an outage.
 		machines[0].querySourceRepeatedly(t, 2, 3*time.Second, 2*machines[0].sourceDelay)
 	})
 }

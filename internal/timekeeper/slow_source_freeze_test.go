@@ -97,6 +97,51 @@ func TestCommonFreezeWithAnOutageOfTheSourcesGivesNoStaleVoteTimes(t *testing.T)
 	}
 }
 
+// The outage looks like a ban, and suspends the queries on demand for banHoldTime.
+func TestCommonFreezeAfterAnEarlierOutageGivesNoStaleVoteTimes(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		machines := startMachines(t, 4)
+		updateMachines(machines, func(member *machine) { member.sourceDelay = time.Hour })
+		var votes sync.WaitGroup
+		for _, member := range machines {
+			votes.Go(func() { member.keeper.QuerySource() })
+		}
+		time.Sleep(4 * time.Second)
+		updateMachines(machines, func(member *machine) { member.sourceDelay = 0 })
+		votes.Wait()
+		time.Sleep(10 * time.Second)
+		knownbug.ExpectFailure(t, "K80", findStaleVotes(machines, 0))
+	})
+}
+
+// A single error suspends the queries on demand. With three failed sources, one peer's sample cannot confirm a time.
+func TestCommonFreezeWithFailingSourcesGivesNoStaleVoteTimes(t *testing.T) {
+	for failedCount := 2; failedCount <= 4; failedCount++ {
+		for delay := time.Duration(0); delay < 3*time.Second; delay += delay + sampleTimeout {
+			synctest.Test(t, func(t *testing.T) {
+				machines := startMachines(t, 4)
+				updateMachines(machines[:failedCount], sourceFaults["down"])
+				if err := findStaleVotes(machines, delay); err != nil {
+					t.Errorf("%d failed sources, %s after the resume: %v", failedCount, delay, err)
+				}
+			})
+		}
+	}
+}
+
+// The check's interval spans the stale time and the peers' samples, and that width must not be omitted.
+func TestPeersRevealAShortCommonFreezeToAMemberWhoseSourceFails(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		machines := startMachines(t, 4)
+		resumedAt := freezeMachines(machines, 20*time.Millisecond)
+		updateMachines(machines[:2], sourceFaults["down"])
+		arrivedAt := machines[0].Read()
+		if latest := machines[0].keeper.QuerySource()(arrivedAt); latest < resumedAt {
+			t.Errorf("latest is %s, expected at least %s", latest, resumedAt)
+		}
+	})
+}
+
 // Until a round has shown otherwise, the lead may be a freeze.
 func TestSourceThatIsAheadDelaysVotesOnlyUntilItIsOutvoted(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
