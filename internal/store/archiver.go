@@ -27,6 +27,8 @@ type archiver struct {
 	isDetached bool
 	// skipsReview is true if no review of release times will follow, so no copy waits for one.
 	skipsReview bool
+	// skipsDamage is true if no repair will follow, so a damaged link counts as one that no peer supplies.
+	skipsDamage bool
 	// copyCertificates is not nil in reviewCopy. It has the certificate of each reviewed link, by the digest of its ready entry.
 	copyCertificates map[evidence.Digest]*evidence.Certificate
 	// probedCount is the number of periods in which findSuppliedLink has searched.

@@ -1,9 +1,15 @@
 package store
 
 import (
+	"errors"
+	"slices"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/hillcrest-clearing/quorate/internal/disk/disktest"
+	"github.com/hillcrest-clearing/quorate/internal/store/framing"
+	"github.com/hillcrest-clearing/quorate/internal/store/periodfile"
 )
 
 func TestCopyAllLinksAwaitsNoReviewAndRemovesNoLink(t *testing.T) {
@@ -24,4 +30,49 @@ func TestCopyAllLinksAwaitsNoReviewAndRemovesNoLink(t *testing.T) {
 		t.Errorf("%d links are copied, expected %d", count, len(unconfirmed))
 	}
 	requireRemovedCount(t, store, 0)
+}
+
+func TestCopyAllLinksFillsANewDirectory(t *testing.T) {
+	t.Parallel()
+	_, links := buildConfirmedChain(100)
+	fs := vfs.NewMem()
+	store := openStoreWithLinks(t, fs, links)
+	requireNoError(t, store.CopyAllLinks(t.Context()))
+	requireNoError(t, errors.Join(store.Close(), fs.RemoveAll(testRetention.Directory)))
+	requireNoError(t, periodfile.MarkRoot(disktest.Adapt(fs), testRetention.Directory))
+	store = openRetainingStore(t, fs, testRetention)
+	requireNoError(t, store.CopyAllLinks(t.Context()))
+	if missing := listOrdinalsWithoutFile(t, store); len(missing) > 0 {
+		t.Errorf("the ordinals %v have no file, expected none", missing)
+	}
+}
+
+func TestCopyAllLinksContinuesAfterADamagedLink(t *testing.T) {
+	t.Parallel()
+	const damagedOrdinal = 41
+	_, links := buildConfirmedChain(100)
+	fs := vfs.NewMem()
+	store := openStoreWithLinks(t, fs, links)
+	damaged, err := store.archive.readRow(damagedOrdinal)
+	requireNoError(t, errors.Join(err, store.Close()))
+	offset := damaged.offset + framing.HeaderSize
+	flipBit(t, fs, formatFileName(archivePrefix, uint64(offset/smallTuning.segmentSize)), offset%smallTuning.segmentSize)
+	store = openRetainingStore(t, fs, testRetention)
+	if err := store.CopyAllLinks(t.Context()); err == nil {
+		t.Error("CopyAllLinks has no error, expected one for the damaged link")
+	}
+	if missing := listOrdinalsWithoutFile(t, store); !slices.Equal(missing, []uint64{damagedOrdinal}) {
+		t.Errorf("the ordinals %v have no file, expected only %d", missing, damagedOrdinal)
+	}
+}
+
+func listOrdinalsWithoutFile(t *testing.T, store *Store) (missing []uint64) {
+	t.Helper()
+	for ordinal := range store.archive.getLinkCount() {
+		file, err := store.archive.periodFiles.FindFile(ordinal)
+		if requireNoError(t, err); file.Name == "" {
+			missing = append(missing, ordinal)
+		}
+	}
+	return missing
 }

@@ -41,7 +41,7 @@ func (s *linkSource) readLink(ctx context.Context, row *row) (evidence.Delivery,
 			return s.readReviewedLink(a, row, s.cache)
 		})
 		// Repair needs the space that the copy frees. A lost row cannot confirm a fetched link.
-		isUnrepairable := s.isDetached && errors.Is(err, ErrDamaged) && !row.isLost()
+		isUnrepairable := (s.isDetached || s.skipsDamage) && errors.Is(err, ErrDamaged) && !row.isLost()
 		switch fetched := s.fetched[row.sender]; {
 		case err == nil: // A peer's copy may have a later release time than the local one.
 			s.fetched[row.sender] = fetched[min(1, len(fetched)):]
