@@ -18,3 +18,17 @@ The group recovered without a problem in the status, and answered 410 for all 16
 **Cost.** A few listings for each import. A restore waits until a deliberate copy inside `archive_dir` is moved out.
 
 **Tests.** `TestImportWaitsForAnArchiveInASubdirectory` and `TestImportIgnoresSnapshotsOfTheArchive`.
+
+## A bucket, and deeper levels
+
+**How it showed.** A second tester restored the only archive below a bucket's prefix, and six levels deep. Four real nodes declared all 8 bulletins lost in each case.
+
+**Fix.** The search is breadth first, at any depth and in a bucket. The empty file `SUBDIRECTORY.superseded` hides a subdirectory, so a step ends each wait without a move. Both cases then lost none.
+It also ends the wait of a member whose `archive_dir` contains that of another running node, which the first fix had told to move out.
+
+**Limit.** Below the fourth level, and in a bucket, the search ends after 256 entries: a symbolic link or a shared bucket could otherwise make each import read a huge tree.
+A backup behind that many other entries, or in a directory such as `.restore` or `_backup`, is still ignored.
+
+**Cost.** In a bucket, about three listings for each directory of the epoch, and one for the prefix, in each check of an import.
+
+**Test.** `TestImportWaitsForAnArchiveBelowThePrefixOfABucket`. [F877](bug-F877-unreadable-nested-archive.md) has two more cases.

@@ -2,11 +2,18 @@ package store
 
 import (
 	"errors"
+	"os"
 	"path"
 	"strings"
+	"syscall"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"github.com/hillcrest-clearing/quorate/internal/disk"
 	"github.com/hillcrest-clearing/quorate/internal/store/periodfile"
+	"github.com/hillcrest-clearing/quorate/internal/testkit/s3server"
 )
 
 // moveArchive renames the directory of the lost store into subdirectory of its parent, and returns both of its paths.
@@ -19,7 +26,7 @@ func (f *adoptionFixture) moveArchive(subdirectory string) (originalPath, nested
 
 func TestImportWaitsForAnArchiveInASubdirectory(t *testing.T) {
 	t.Parallel()
-	for _, subdirectory := range []string{"archive", "mnt/archive/quorate"} {
+	for _, subdirectory := range []string{"archive", "mnt/archive/quorate", "a/b/c/d/e/f/g/h", "epoch-1-0000000000000000"} {
 		f := newAdoptionFixture(t, 1)
 		originalPath, nestedPath := f.moveArchive(subdirectory)
 		store := openRetainingStore(t, f.fs, testRetention)
@@ -39,4 +46,45 @@ func TestImportIgnoresSnapshotsOfTheArchive(t *testing.T) {
 		f.moveArchive(subdirectory)
 		requireNoError(t, f.importArchive(openRetainingStore(t, f.fs, testRetention)))
 	}
+}
+
+// A copy by root keeps the mode 700 of the archive's directories.
+func TestImportWaitsForAnUnreadableSubdirectoryUntilItsTombstone(t *testing.T) {
+	t.Parallel()
+	for _, test := range []struct {
+		subdirectory, deniedChild string
+		expected                  error
+	}{
+		{"backup", "..", syscall.EACCES}, {"backup", ".", syscall.EACCES}, {"lost+found", "..", nil},
+	} {
+		f := newAdoptionFixture(t, 1)
+		_, nestedPath := f.moveArchive(test.subdirectory)
+		deniedPath := path.Join(nestedPath, test.deniedChild)
+		store := openRetainingStore(t, errorfs.Wrap(f.fs, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+			if operation.Kind == errorfs.OpList && operation.Path == deniedPath {
+				return &os.PathError{Op: "open", Path: operation.Path, Err: syscall.EACCES}
+			}
+			return nil
+		})), testRetention)
+		if err := f.importArchive(store); !errors.Is(err, test.expected) {
+			t.Fatalf("with an unreadable %s the error is %v, expected %v", deniedPath, err, test.expected)
+		}
+		tombstone, err := f.fs.Create(path.Dir(nestedPath)+disk.SupersededSuffix, vfs.WriteCategoryUnspecified)
+		requireNoError(t, err)
+		requireNoError(t, errors.Join(tombstone.Close(), f.importArchive(store)))
+	}
+}
+
+func TestImportWaitsForAnArchiveBelowThePrefixOfABucket(t *testing.T) {
+	t.Parallel()
+	f := newBucketFixture(t, s3server.Start(t))
+	nestedPath, bucket := f.retention.Directory, f.retention.OpenFS()
+	f.retention.Directory = path.Dir(nestedPath)
+	requireNoError(t, periodfile.MarkRoot(bucket, f.retention.Directory))
+	store := openRetainingStore(t, vfs.NewMem(), f.retention)
+	if err := f.importArchive(store); !errors.Is(err, periodfile.ErrMissing) || !strings.Contains(err.Error(), nestedPath) {
+		t.Fatalf("the error is %v, expected a periodfile.ErrMissing that names %s", err, nestedPath)
+	}
+	requireNoError(t, bucket.(disk.WriteOnceFS).SupersedeFile(nestedPath))
+	requireNoError(t, f.importArchive(store))
 }

@@ -1,6 +1,7 @@
 package periodfile
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -37,33 +38,41 @@ func CheckRoot(fileSystem disk.FS, root string, rosters *evidence.RosterFile) er
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
-	if slices.Contains(names, MarkerName) || hasGroupFile(fileSystem, root, rosters) {
+	if slices.Contains(names, MarkerName) {
+		return nil
+	} else if isFound, _ := hasGroupFile(fileSystem, root, rosters); isFound { // An unreadable directory shows no file.
 		return nil
 	}
 	return fmt.Errorf("%s has neither the file %s nor an archive file of this group: "+
 		"mount or restore it, or run `quorate archive init` for a new one", root, MarkerName)
 }
 
-// hasGroupFile reports whether a Directory in root has an archive file of the group of rosters.
-func hasGroupFile(fileSystem disk.FS, root string, rosters *evidence.RosterFile) bool {
+// hasGroupFile reports whether a Directory in root has an archive file of the group of rosters. If not, it returns the first failed access.
+func hasGroupFile(fileSystem disk.FS, root string, rosters *evidence.RosterFile) (bool, error) {
 	return hasMatchingFile(fileSystem, root, rosters.IsArchiveOfGroup, NamePrefix+"*", "[0-9]*", "*.export")
 }
 
 // hasMatchingFile applies isMatchingFile to the paths below path whose elements match patterns.
-func hasMatchingFile(fileSystem disk.FS, path string, isMatchingFile func(io.Reader) bool, patterns ...string) bool {
+func hasMatchingFile(fileSystem disk.FS, path string, isMatchingFile func(io.Reader) bool, patterns ...string) (bool, error) {
 	if len(patterns) == 0 {
 		input, err := fileSystem.Open(path)
 		if err != nil {
-			return false
+			return false, ignoreAbsence(err)
 		}
 		defer input.Close()
-		return isMatchingFile(input)
+		return isMatchingFile(input), nil
 	}
-	names, _ := fileSystem.List(path) // An unreadable directory shows no file.
-	return slices.ContainsFunc(names, func(name string) bool {
-		isMatch, _ := filepath.Match(patterns[0], name) // The patterns are valid.
-		return isMatch && hasMatchingFile(fileSystem, filepath.Join(path, name), isMatchingFile, patterns[1:]...)
-	})
+	names, failure := fileSystem.List(path)
+	failure = ignoreAbsence(failure)
+	for _, name := range names {
+		if isMatch, _ := filepath.Match(patterns[0], name); isMatch { // The patterns are valid.
+			isFound, err := hasMatchingFile(fileSystem, filepath.Join(path, name), isMatchingFile, patterns[1:]...)
+			if failure = cmp.Or(failure, err); isFound {
+				return true, nil
+			}
+		}
+	}
+	return false, failure
 }
 
 // CheckMount returns an error if the directory is missing, and its parent fails CheckRoot.
