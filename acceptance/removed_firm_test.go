@@ -30,6 +30,7 @@ func restoreAfterRemoval(t *testing.T, configureRemoved func(*node)) (remaining 
 	for _, n := range remaining {
 		n.waitForAction(t, "epoch_closing", removed.name, fmt.Sprintf("set restore_without = [%q] and restart", removed.name))
 	}
+	removed.waitForRecords(t, published)
 	return remaining, removed, fmt.Sprintf("/v1/bulletins/%s/%d", published.Sender, published.Sequence)
 }
 
@@ -39,18 +40,40 @@ func requireStatusAfterRecovery(t *testing.T, nodes []*node, path string, expect
 	waitUntilReady(t, nodes...)
 	for _, n := range nodes {
 		waitUntil(t, fmt.Sprintf("%s answers %s with %d", n.name, path, expected), func() bool {
-			return n.sendRequest(path, "").status == expected
+			status := n.sendRequest(path, "").status
+			if status != expected && status != http.StatusServiceUnavailable {
+				t.Fatalf("%s answers %s with %d, expected %d or 503", n.name, path, status, expected)
+			}
+			return status == expected
 		})
 	}
+}
+
+func enableLongRetention(t *testing.T, n *node) {
+	t.Helper()
+	enableRetention(t, n)
+	n.flags = append(n.flags, "--archive-period", "24h", "--local-retention", "720h")
 }
 
 // The removal precedes the end of the period, so only the idle node can write the bulletin's file.
 func TestRestoreKeepsABulletinThatOnlyARemovedFirmHas(t *testing.T) {
 	t.Parallel()
-	remaining, removed, path := restoreAfterRemoval(t, func(n *node) {
-		enableRetention(t, n)
-		n.flags = append(n.flags, "--archive-period", "24h", "--local-retention", "720h")
-	})
+	remaining, removed, path := restoreAfterRemoval(t, func(n *node) { enableLongRetention(t, n) })
+	restoreFromRemovedFirm(t, remaining, removed, path)
+}
+
+func TestRestoreKeepsABulletinThatOnlyTheDataDirectoryOfARemovedFirmHas(t *testing.T) {
+	t.Parallel()
+	remaining, removed, path := restoreAfterRemoval(t, func(*node) {})
+	terminateNode(t, removed)
+	enableLongRetention(t, removed)
+	startNodes(t, removed)
+	restoreFromRemovedFirm(t, remaining, removed, path)
+}
+
+// restoreFromRemovedFirm copies the archive of removed to f+1 members, and requires that all members then serve path.
+func restoreFromRemovedFirm(t *testing.T, remaining []*node, removed *node, path string) {
+	t.Helper()
 	waitUntil(t, removed.name+" has written a file", func() bool { return len(listArchiveFiles(t, removed)) > 0 })
 	terminateNode(t, removed)
 	holders := remaining[:2]

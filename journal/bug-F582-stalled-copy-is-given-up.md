@@ -41,6 +41,7 @@ The check first drops the file's cached pages, since a preallocated block that a
 | 2 | `dd conv=noerror,sync` has copied it with a bad sector, and has ended. | Go on, and take those links from its peers. |
 
 A wait in both runs is safe, at the price of the second option above. The runbook's rename avoids run 1.
+So this pair shows a cost, and no impossibility. A review, by reading, found a lower price: wait for a block of zeros only if the recovery would declare that file's links lost. Run 2 then goes on whenever a peer has them. That is not built.
 
 **Tests.** `TestImportWaitsForACopyThatHasWrittenOnlyTheEnd`, and `TestImportWaitsForAnUnorderedCopyWithoutAHole`, which is expected to fail.
 
@@ -58,6 +59,7 @@ A wait in both runs is safe, at the price of the second option above. The runboo
 | 2 | The group delivers nothing, and all disks are lost. | End without an operator. |
 
 No closing names those links, since their epoch is open.
+A review, by reading, narrows the pair: it holds only if `checkpoints/` in the archive has no later checkpoint. One that states heights above all files would show run 1, and no restore looks for it.
 Asking the operator to confirm the end of each archive would add a step to every restore, and the operator has no better record than the node.
 
 **Tests.** `incomplete_file_test.go`, where `TestImportWaitsForAMissingNewestFileWithoutAnIndex` is expected to fail. The tests that gave up a file now use the new name, with the same checks.

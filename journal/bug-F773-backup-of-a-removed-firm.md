@@ -34,3 +34,14 @@ A loss in the open epoch, or a restore without a loss, waits for nothing new. Th
 
 **Tests.** `TestRestoreKeepsABulletinThatOnlyARemovedFirmHas` was marked, and expected a fetch without an operator. It now demands the wait, follows the status, and reads at all four members.
 `TestRestoreWithoutGivesUpWhatOnlyARemovedFirmHas`, `TestFormerHoldersAreTheRemovedMembersSinceTheFirstLoss`, `TestCopyAllLinksAwaitsNoReviewAndRemovesNoLink`.
+
+**Review of the rewritten test,** by a model-run tester who did not write the fix. The marked test demanded a fetch without an operator, which no page promises, so replacing it was right.
+The new one was stricter in the wait, the status and the three further readers. It was weaker in three points, and each is now restored:
+
+| The marked test | The rewritten test | Now |
+| --- | --- | --- |
+| Failed at the first answer other than 200. | Polled for 200, so a passing 410 went unnoticed. | Only 503 may precede the answer. |
+| Checked that the removed firm still serves the record. | Did not. | Checked during the wait. |
+| Gave that firm only a `data_dir`. | Gave it an archive from the start. | `TestRestoreKeepsABulletinThatOnlyTheDataDirectoryOfARemovedFirmHas` covers the first. |
+
+The same tester found [F875](bug-F875-new-archive-of-a-removed-firm.md) and [F876](bug-F876-damage-stops-the-final-copy.md).
