@@ -65,4 +65,15 @@ Three pairs of simultaneous runs over TLS had no difference beyond the noise:
 **Still open.** The last order of loads, and those publishers, can end just above 256 MiB, and a larger group needs more beside it. Connections without a token are charged as idle ones, although 2,048 unfinished headers added over 60 MiB.
 By calculation, a follower's reserved streams add up to 120 MiB. Connections that stay in net/http after a chunked response, and the pages of searches and exports, are not charged either.
 
-**Tests.** `TestStalledClientsOfAllLimitsTogetherFitTheMemoryLimit` failed before. `TestUnfinishedHeadersTakeSharedMemory` and `internal/api/memory_budget_test.go` cover the rules.
+A tester then ran 8,000 TLS publishers with batches of 50 for 14 s, three times, simultaneously with the code before the fix, at a load average of 70 to 120:
+
+| | Before | After |
+| --- | --- | --- |
+| Peak RSS in MiB | 382, 414, 416 | 245, 309, 254 |
+| Accepted batches | 11,639, 16,052, 15,986 | 4,555, 6,161, 6,597 |
+| Requests on a broken connection | 0, 0, 0 | 16, 151, 2 |
+
+The fix also caused [F870](bug-F870-tokenless-clients-hold-the-budget.md), [F871](bug-F871-links-loop-on-a-refusal.md) and [F872](bug-F872-largest-batch-beside-streams.md).
+After 20 s of aborted requests of eight kinds, the budget admitted exactly as many streams as at the start, and no publish that had got 429 was stored.
+
+**Tests.** `TestUnfinishedHeadersWithoutATokenTakeSharedMemory` is marked. `TestStalledClientsOfAllLimitsTogetherFitTheMemoryLimit` failed before. `TestUnfinishedHeadersTakeSharedMemory` and `internal/api/memory_budget_test.go` cover the rules.

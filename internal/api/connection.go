@@ -33,6 +33,8 @@ type connection struct {
 	// anonymousSlot is held until the first valid token, and slot until Close.
 	slot, anonymousSlot *lease
 	isAuthenticated     bool
+	// tokenlessSlot is held from a request without a valid token until the first one with it.
+	tokenlessSlot *lease
 	// tlsBufferBytes is nil without TLS. It covers maxReadSize, which is about the size of the buffer that crypto/tls never frees.
 	tlsBufferBytes *lease
 	maxReadSize    atomic.Int64
@@ -91,6 +93,7 @@ func (c *connection) markAuthenticated() {
 	if !c.isAuthenticated {
 		c.isAuthenticated = true
 		c.anonymousSlot.releaseUnits()
+		c.tokenlessSlot.releaseUnits()
 	}
 }
 
@@ -192,7 +195,10 @@ func (c *connection) Close() error {
 	}
 	c.anonymousSlot.releaseUnits()
 	c.slot.releaseUnits()
+	c.tokenlessSlot.releaseUnits()
 	c.headerBytes.releaseUnits()
+	c.readSlot.releaseUnits()
+	c.writeSlot.releaseUnits()
 	if c.tlsBufferBytes != nil {
 		c.tlsBufferBytes.releaseUnits()
 	}
@@ -239,7 +245,9 @@ func (l *limitedListener) waitForMemory() {
 	}
 	l.overdrawnSince = cmp.Or(l.overdrawnSince, readUptime())
 	for p.budget.usedSize.Load()+p.unitSize > sharedMemorySize+p.overdraftSize && readUptime() < l.overdrawnSince+readStallTimeout {
-		time.Sleep(pollInterval)
+		if !p.budget.evictTokenless() {
+			time.Sleep(pollInterval)
+		}
 	}
 }
 
@@ -255,6 +263,7 @@ func (l *limitedListener) Accept() (net.Conn, error) {
 		accepted.slot, accepted.anonymousSlot = l.connections.newLease(accepted), l.anonymousConnections.newLease(accepted)
 		accepted.headerBytes, accepted.writeSlot = l.headers.newLease(accepted), l.blockedWrites.newLease(accepted)
 		accepted.readSlot = l.blockedReads.newLease(accepted)
+		accepted.tokenlessSlot = l.connections.budget.tokenlessConnections.newLease(accepted)
 		if l.tlsConfig != nil {
 			accepted.tlsBufferBytes = l.tlsBuffers.newLease(accepted)
 		}

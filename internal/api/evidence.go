@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"strconv"
 	"strings"
+	"time"
 
 	"github.com/hillcrest-clearing/quorate/client"
 	"github.com/hillcrest-clearing/quorate/evidence"
@@ -121,7 +122,7 @@ func (s *Server) handleGetLinks(response http.ResponseWriter, request *http.Requ
 	writer := frameWriter{response: response, store: part.Store, heights: heights, frameBytes: s.frames.newLease(getConnection(request))}
 	defer writer.frameBytes.releaseUnits()
 	for hasBegun := false; ; hasBegun = true {
-		changed := part.Store.GetChangeSignal()
+		changed, retryAt := part.Store.GetChangeSignal(), time.Now().Add(slotTimeout)
 		links, err := writer.readLinks(ctx)
 		isEmpty := len(links) == 0
 		if err != nil && !hasBegun {
@@ -129,7 +130,9 @@ func (s *Server) handleGetLinks(response http.ResponseWriter, request *http.Requ
 		} else if err != nil && toProblem(err, "").Code != client.CodeOverloaded || writer.writeFrame(links) != nil || !isStream {
 			return nil // The follower gets the error when it asks again.
 		}
-		if err == nil && (isEmpty || !hasLinksAbove(part, heights)) {
+		if err != nil { // The memoryBudget refuses without a wait.
+			wait.ForDuration(ctx, time.Until(retryAt))
+		} else if isEmpty || !hasLinksAbove(part, heights) {
 			task.MarkLive()
 			if !part.IsClosed() {
 				interval, cancel := context.WithTimeout(ctx, progressInterval)

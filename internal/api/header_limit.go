@@ -76,6 +76,11 @@ func (s *Server) refuseLargeHeaders(next http.Handler) http.HandlerFunc {
 		} else if holder.headerSize = size; holder.isAuthenticated {
 			holder.headerBytes.tryToResize(int64(size)) // The copies of the read are garbage. coverHeader repeats a failed increase.
 		}
+		if !holder.isAuthenticated {
+			if _, err := s.tokens.authorizeRequest(request, roleReadTopics); err != nil {
+				holder.tokenlessSlot.tryToCover(1)
+			}
+		}
 		if request.ContentLength == 0 {
 			holder.decideKeepAlive(response, 0)
 		} else {

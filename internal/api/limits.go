@@ -65,6 +65,8 @@ const (
 	plainConnectionSize, tlsConnectionSize, attachedSize = 7 << 10, 12 << 10, 16 << 10
 	// A request whose write blocks takes blockedWriteSize more than an idle connection. A stream also has its chunk and its position.
 	blockedWriteSize, stalledStreamSize = 48 << 10, 96 << 10
+	// reservedTokenlessCount connections of tokenlessLimits are not closed for memory, so that monitors keep theirs.
+	reservedTokenlessCount = 64
 )
 
 var (
@@ -74,6 +76,9 @@ var (
 		unit: "connections without a token", capacity: 2048,
 		waitTimeout: 2 * anonymousTimeout, stallTimeout: anonymousTimeout, isAgeLimited: true,
 	}
+	// tokenlessLimits has the anonymous connections that have sent a request. The others may be publishers in a slow handshake.
+	tokenlessLimits = poolLimits{capacity: math.MaxInt64, stallTimeout: anonymousTimeout, isAgeLimited: true}
+
 	uploadLimits = poolLimits{unit: "bytes of publish requests", capacity: totalBudgetSize, stallTimeout: uploadStallTimeout}
 	// A large body is in memory up to three times: as JSON, decoded, and encoded for its batches.
 	largeUploadLimits = poolLimits{

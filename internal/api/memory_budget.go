@@ -30,13 +30,15 @@ type memoryBudget struct {
 	usedSize atomic.Int64
 	// waiters has the requests that wait for the capacity of a pool.
 	waiters *pool
+	// tokenlessConnections takes no memory itself. Its holders take that of pools that are not reclaimable.
+	tokenlessConnections *pool
 
 	mutex            sync.Mutex
 	reclaimablePools []*pool
 }
 
 func newMemoryBudget() *memoryBudget {
-	budget := new(memoryBudget)
+	budget := &memoryBudget{tokenlessConnections: newPool(tokenlessLimits)}
 	budget.waiters = budget.newPool(waiterLimits)
 	return budget
 }
@@ -80,8 +82,17 @@ func (p *pool) usesSharedMemory() bool {
 	return p.computeSharedSize(p.usedCount) > 0
 }
 
-// reclaimMemory closes one stalled connection, preferably of another pool. It returns false if there is none.
+// evictTokenless closes the oldest of tokenlessConnections, if that is beyond anonymousTimeout and reservedTokenlessCount.
+func (b *memoryBudget) evictTokenless() (isEvicted bool) {
+	return b.tokenlessConnections.countLeases() > reservedTokenlessCount && b.tokenlessConnections.evictOne()
+}
+
+// reclaimMemory closes one connection without a token, or else a stalled one, preferably of another pool.
+// It returns false if there is none.
 func (p *pool) reclaimMemory() bool {
+	if p.budget.evictTokenless() {
+		return true
+	}
 	p.budget.mutex.Lock()
 	pools := p.budget.reclaimablePools
 	p.budget.mutex.Unlock()
