@@ -109,9 +109,15 @@ func (r *archiver) fillGap(ctx context.Context, gap periodfile.Span, damage erro
 		plan, source, err := r.planFile(ctx, gap)
 		if plan.First < plan.End && (err == nil || errors.Is(err, errNotSupplied)) {
 			plan.RetainsAll = true // An operator can put a file back at any time, and it may have the only copy of its other links.
-			if writeError := r.writePlan(ctx, plan, source); writeError != nil {
+			switch writeError := r.writePlan(ctx, plan, source); {
+			case r.skipsDamage && errors.Is(writeError, errNotSupplied) && plan.End-plan.First > 1:
+				// A damaged link after the plan has the certificate of one in it. The first half may not need that link.
+				gap.First, err = r.fillGap(ctx, periodfile.Span{First: plan.First, End: plan.First + (plan.End-plan.First)/2}, damage)
+				failure = selectError(failure, err)
+				continue
+			case writeError != nil:
 				err = writeError
-			} else {
+			default:
 				r.recordRestoredFile(cmp.Or(damage, r.describeGap(plan.Span)))
 				gap.First = plan.End
 			}

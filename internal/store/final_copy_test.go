@@ -7,6 +7,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/hillcrest-clearing/quorate/evidence"
 	"github.com/hillcrest-clearing/quorate/internal/disk/disktest"
 	"github.com/hillcrest-clearing/quorate/internal/store/framing"
 	"github.com/hillcrest-clearing/quorate/internal/store/periodfile"
@@ -49,20 +50,28 @@ func TestCopyAllLinksFillsANewDirectory(t *testing.T) {
 
 func TestCopyAllLinksContinuesAfterADamagedLink(t *testing.T) {
 	t.Parallel()
-	const damagedOrdinal = 41
-	_, links := buildConfirmedChain(100)
-	fs := vfs.NewMem()
-	store := openStoreWithLinks(t, fs, links)
-	damaged, err := store.archive.readRow(damagedOrdinal)
-	requireNoError(t, errors.Join(err, store.Close()))
-	offset := damaged.offset + framing.HeaderSize
-	flipBit(t, fs, formatFileName(archivePrefix, uint64(offset/smallTuning.segmentSize)), offset%smallTuning.segmentSize)
-	store = openRetainingStore(t, fs, testRetention)
-	if err := store.CopyAllLinks(t.Context()); err == nil {
-		t.Error("CopyAllLinks has no error, expected one for the damaged link")
-	}
-	if missing := listOrdinalsWithoutFile(t, store); !slices.Equal(missing, []uint64{damagedOrdinal}) {
-		t.Errorf("the ordinals %v have no file, expected only %d", missing, damagedOrdinal)
+	const damagedOrdinal = 47
+	paired, single := buildConfirmedChain(100)
+	for _, test := range []struct {
+		links    []evidence.Delivery
+		expected []uint64
+	}{
+		{single, []uint64{damagedOrdinal}},
+		{paired, []uint64{damagedOrdinal - 1, damagedOrdinal}}, // The damaged link has the certificate of its predecessor.
+	} {
+		fs := vfs.NewMem()
+		store := openStoreWithLinks(t, fs, test.links)
+		damaged, err := store.archive.readRow(damagedOrdinal)
+		requireNoError(t, errors.Join(err, store.Close()))
+		offset := damaged.offset + framing.HeaderSize
+		flipBit(t, fs, formatFileName(archivePrefix, uint64(offset/smallTuning.segmentSize)), offset%smallTuning.segmentSize)
+		store = openRetainingStore(t, fs, testRetention)
+		if err := store.CopyAllLinks(t.Context()); err == nil {
+			t.Error("CopyAllLinks has no error, expected one for the damaged link")
+		}
+		if missing := listOrdinalsWithoutFile(t, store); !slices.Equal(missing, test.expected) {
+			t.Errorf("the ordinals %v have no file, expected only %v", missing, test.expected)
+		}
 	}
 }
 
