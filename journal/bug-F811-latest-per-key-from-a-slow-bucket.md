@@ -19,7 +19,7 @@ The search above now returns all 1,300 records in 249 s, on an overloaded host.
 | Send white space until the result is known | The status would precede a possible refusal. |
 
 **Cost.** A page can be empty before the last one. All clients and the web page continue until the token is empty, as the API requires.
-Each of the four remainders can now be a scan, with its table of up to 65,536 keys and its results so far. That memory is not measured.
+Each of the four remainders (more since [F880](bug-F880-concurrent-slow-searches-lose-their-scans.md)) can now be a scan, with its table of up to 65,536 keys and its results so far. That memory is not measured.
 
 **What remains.** A later pass, for more than 65,536 results, has no deadline, and nor has the read of links that the index lacks.
 

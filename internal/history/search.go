@@ -16,8 +16,10 @@ import (
 const (
 	// maxKeyCount is the number of keys that one computation resolves. Each takes about 100 bytes, and their encodings about 4 MiB in all.
 	maxKeyCount = 64 << 10
-	// maxRemainderCount searches can page through their keys at the same time without computing them again.
-	maxRemainderCount = 4
+	// minRemainderCount searches can page through their keys at the same time without computing them again.
+	// So can maxRemainderCount, twice the API's limit of concurrent searches, if they retain at most maxRemainderBytes together.
+	minRemainderCount, maxRemainderCount = 4, 16
+	maxRemainderBytes                    = 16 << 20
 )
 
 // Search asks for one page of records in time order.
@@ -100,7 +102,7 @@ func (h *History) Search(ctx context.Context, search Search) (page SearchPage, e
 			return page, err
 		}
 		if result, err = search.findMatches(ctx, storeSearch); errors.Is(err, store.ErrSuspended) {
-			h.remainders.addRemainder(remainder{identity: identity, suspended: storeSearch})
+			h.remainders.addRemainder(remainder{identity: identity, suspended: storeSearch, size: storeSearch.EstimateSuspendedSize()})
 			return SearchPage{Next: new(search.getStartKey())}, nil
 		} else if err != nil {
 			return page, err
@@ -167,6 +169,7 @@ func (s *Search) findMatches(ctx context.Context, search *store.Search) (result 
 		find, maxCount = search.FindLatestPerKey, maxKeyCount
 	}
 	result.matches, err = find(ctx, maxCount)
+	result.size = store.EstimateMatchesSize(result.matches)
 	result.isTruncated = len(result.matches) == maxCount || !s.IsLatestPerKey && len(result.matches) > 0 && search.IsOverdue()
 	return result, err
 }
@@ -193,6 +196,8 @@ type remainder struct {
 	isTruncated bool
 	// suspended, unless nil, is a search that has no result yet.
 	suspended *store.Search
+	// size approximates the retained bytes, which include the results of earlier pages.
+	size int
 }
 
 // remainderCache saves the later pages of a search from resolving every key again.
@@ -205,7 +210,13 @@ type remainderCache struct {
 func (c *remainderCache) addRemainder(added remainder) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if c.remainders = append(c.remainders, added); len(c.remainders) > maxRemainderCount {
+	c.remainders = append(c.remainders, added)
+	totalSize := 0
+	for _, cached := range c.remainders {
+		totalSize += cached.size
+	}
+	for len(c.remainders) > maxRemainderCount || len(c.remainders) > minRemainderCount && totalSize > maxRemainderBytes {
+		totalSize -= c.remainders[0].size
 		c.remainders = slices.Delete(c.remainders, 0, 1)
 	}
 }

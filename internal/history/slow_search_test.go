@@ -18,6 +18,7 @@ import (
 	"github.com/hillcrest-clearing/quorate/evidence"
 	"github.com/hillcrest-clearing/quorate/internal/store"
 	"github.com/hillcrest-clearing/quorate/internal/testkit/knownbug"
+	"github.com/hillcrest-clearing/quorate/internal/testkit/searchmodel"
 )
 
 // clientTimeout is how long the clients wait for a page.
@@ -145,4 +146,47 @@ func TestSlowSearchWithoutAMatchEndsWithinTheTimeoutOfClients(t *testing.T) {
 		}
 		knownbug.ExpectFailure(t, "F813", violation)
 	})
+}
+
+func TestInterleavedSlowSearchesKeepTheirProgress(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		const searchCount, clientTimeout = 8, 2 * time.Minute
+		r, isSlow := newRandomHistory(4), new(atomic.Bool)
+		h := r.openSlowHistory(t, isSlow)
+		isSlow.Store(true)
+		defer isSlow.Store(false)
+		query := &client.Query{LatestPerKey: true, PageSize: 1000}
+		expected, _ := searchmodel.ComputeAnswer(query, r.records)
+		searches, results := make([]Search, searchCount), make([][]evidence.Record, searchCount)
+		for index := range searches {
+			searches[index] = convertQuery(h, query)
+			searches[index].MaxLatest -= evidence.Time(index) // Each search has its own identity.
+		}
+		for isFirst := true; isFirst || searches[0].After != nil; isFirst = false {
+			for index := range searches {
+				pageStart := time.Now()
+				page := requireValue(h.Search(t.Context(), searches[index]))
+				if duration := time.Since(pageStart); duration > clientTimeout {
+					t.Fatalf("a page of search %d takes %s, expected at most %s", index, duration, clientTimeout)
+				}
+				searches[index].After, results[index] = page.Next, append(results[index], page.Records...)
+			}
+		}
+		for _, records := range results {
+			checkEqual(t, "the result", formatRecords(records), formatRecords(expected))
+		}
+	})
+}
+
+func TestRemainderCacheLimitsItsCountAndSize(t *testing.T) {
+	for size, expectedCount := range map[int]int{1: maxRemainderCount, maxRemainderBytes / 6: 6, 2 * maxRemainderBytes: minRemainderCount} {
+		var cache remainderCache
+		for range 2 * maxRemainderCount {
+			cache.addRemainder(remainder{size: size})
+		}
+		if count := len(cache.remainders); count != expectedCount {
+			t.Errorf("the cache has %d remainders of %d bytes, expected %d", count, size, expectedCount)
+		}
+	}
 }

@@ -42,6 +42,31 @@ func (s *Search) FindLatestPerKey(ctx context.Context, maxCount int) ([]Match, e
 	})
 }
 
+// matchSize approximates the memory of a Match without its encoding, or of an entry of a map.
+const matchSize = 128
+
+// EstimateMatchesSize returns about the bytes that matches retains.
+func EstimateMatchesSize(matches []Match) int {
+	size := cap(matches) * matchSize
+	for index := range matches {
+		size += len(matches[index].encoding)
+	}
+	return size
+}
+
+// EstimateSuspendedSize returns about the bytes that s retains after ErrSuspended.
+func (s *Search) EstimateSuspendedSize() int {
+	const indexEntrySize = 24
+	scan, current := s.suspended, s.suspended.remaining[0]
+	size := (cap(scan.list.matches) + len(scan.table.keys) + len(current.isRead)) * matchSize
+	for _, page := range current.topics {
+		if page != nil {
+			size += 8 * len(page)
+		}
+	}
+	return size + len(current.recent)*indexEntrySize + scan.table.encodedSize + cap(current.frame)
+}
+
 // keyScan is the state of FindLatestPerKey. Between its steps it holds no lock or file.
 type keyScan struct {
 	ranges []*linkRange
