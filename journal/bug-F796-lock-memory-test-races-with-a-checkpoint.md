@@ -10,3 +10,17 @@ The excess is bounded, since only one checkpoint runs at a time.
 
 **Change.** The test has two limits, beside 128 KiB for each sender. The heap must fall to 24 MiB, where 40 passed before. Until then it may take 56 MiB, where 40 failed now and then.
 The product is unchanged, and [the sum of all buffers](bug-K25-common-budgets.md) is about 290 MiB with this term, not 270.
+
+**Review by a tester: accepted, with one loss.** The old test measured two states with one limit. In 55 runs at 301 members on two cores it saw 25 to 27 MiB 40 times, and 35 to 45 MiB 15 times. None failed, so the 52.7 did not repeat.
+The new test failed in none of 58. Failures in six runs of each mutation, three at each size:
+
+| Mutation | Old test | New test |
+| --- | --- | --- |
+| No lock is offloaded | 6 | 6 |
+| The ledger's map keeps the offloaded payloads | 6 | 6 |
+| `defaultMaxResidentBytes` of 48 MiB | 6 | 6 |
+| The same of 32 MiB | 1 | 6 |
+| A checkpoint holds 24 MiB more until its end | 3 | 1 |
+
+So the new test is stricter by 16 MiB for memory that stays, and less strict by 16 MiB for memory that is freed within its wait. Either sees a checkpoint only by chance.
+A reliable limit for that needs a test that holds the checkpoint in its first write, which was not written.

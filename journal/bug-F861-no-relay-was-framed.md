@@ -7,3 +7,9 @@
 **Fix.** A member sends no block until it has framed a relay. The terms then change until an honest member has one. `mixed` is unchanged, and `slow-relay` still has the slow first relay.
 
 **Test.** `TestFramingRelayWithholdsBlocksUntilAnHonestRelayIsFramed`.
+
+**Review by a tester: accepted.** At 7 nodes, the old behavior caused no change of relay in four runs, and so was `slow-relay` under another name. The new one caused a change in each of seven runs at 4 to 13 nodes.
+No limit of the scenario has changed. With the threshold of complaints lowered to `f`, the old one still caused no change in two runs, and the new one 2 and 16.
+
+Two weaknesses are older than the change. Both versions pass with that threshold, since the scenario has no `max_relay_changes`.
+And `coverage` also counts the node's own withheld complaints, so it passed in those four runs without a framed relay.
