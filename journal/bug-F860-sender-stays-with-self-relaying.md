@@ -50,11 +50,12 @@ The worst seed had five faulty relays in a row, which lasted up to 680 each. A p
 
 ## Check by a tester
 
-About 50 runs of real groups of 4 to 13 nodes, some with 97a26c95 on every second member, delivered no bulletin twice, after a refusal or after its deadline. No run reported a false verdict.
-Five ran into 429 at a load of about 180 on 30 cores, one of them on 1e693ce1. Two of the five were repeated at a load of 40, and passed.
+Sixty runs of real groups of 4 to 13 nodes, some with 97a26c95 on every second member, delivered no bulletin twice, after a refusal or after its deadline. No run reported a false verdict.
+Three failed `availability` with 429 at a load of about 180 on 30 cores, one of them on 1e693ce1. Two further runs at that load, `few-witnesses` and `starve-victims` at 13 nodes,
+had an infinite p99.9, and their reports were overwritten unread. At a load of 40 both passed.
 
 `censor` is replaced before its victim relays for itself. So the runs made each new relay a censor of one sender, until the witnesses' budget of changes was empty. Offers then are common, but returns are rare:
-a traced build made over 300 offers, mostly as a faulty member, and returned 8 times. The sender's own block usually claims the entries first.
+a traced build made over 300 offers, mostly as a faulty member, and returned after 7 of them. The sender's own block usually claims the entries first.
 A relay that serves only offers made the sender fall back again after 0.3 to 0.5 s. The longest wait at 13 nodes and 1,300/s was 0.54 s, against 0.52 s on 1e693ce1.
 
 **A lead, in the simulator only.** All complaints of 61 members are dropped, and 20 liars relay for themselves. The wait of the tenth busiest sender under a censor then grows by 0.45 s a second, also on 1e693ce1.
