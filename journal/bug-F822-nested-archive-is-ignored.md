@@ -32,3 +32,7 @@ A backup behind that many other entries, or in a directory such as `.restore` or
 **Cost.** In a bucket, about three listings for each directory of the epoch, and one for the prefix, in each check of an import.
 
 **Test.** `TestImportWaitsForAnArchiveBelowThePrefixOfABucket`. [F877](bug-F877-unreadable-nested-archive.md) has two more cases.
+
+## Still open
+
+`TestImportWaitsForANestedArchiveThatTheSearchOmits` is marked as expected to fail. It covers `_backup`, `.restore`, and a backup five levels deep beside 256 empty directories.

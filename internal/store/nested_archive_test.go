@@ -2,8 +2,10 @@ package store
 
 import (
 	"errors"
+	"fmt"
 	"os"
 	"path"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -13,6 +15,7 @@ import (
 
 	"github.com/hillcrest-clearing/quorate/internal/disk"
 	"github.com/hillcrest-clearing/quorate/internal/store/periodfile"
+	"github.com/hillcrest-clearing/quorate/internal/testkit/knownbug"
 	"github.com/hillcrest-clearing/quorate/internal/testkit/s3server"
 )
 
@@ -35,6 +38,33 @@ func TestImportWaitsForAnArchiveInASubdirectory(t *testing.T) {
 		}
 		requireNoError(t, f.fs.Rename(nestedPath, originalPath))
 		f.requireImport(f.fs, store, nil)
+	}
+}
+
+// An import must take the links of a backup or wait for it, since a restored group declares the other links lost.
+func TestImportWaitsForANestedArchiveThatTheSearchOmits(t *testing.T) {
+	t.Parallel()
+	for _, test := range []struct {
+		subdirectory string
+		siblingCount int
+	}{{"_backup", 0}, {".restore", 0}, {"mnt/backup/2027/archive/quorate", 256}} {
+		t.Run(test.subdirectory, func(t *testing.T) {
+			t.Parallel()
+			f := newAdoptionFixture(t, 1)
+			originalPath, nestedPath := f.moveArchive(test.subdirectory)
+			for index := range test.siblingCount {
+				requireNoError(t, f.fs.MkdirAll(path.Join(path.Dir(originalPath), fmt.Sprint("empty-", index)), 0o700))
+			}
+			store := openRetainingStore(t, f.fs, testRetention)
+			initialHeads := store.GetHeads()
+			var violation error
+			if err := f.importArchive(store); err != nil && !errors.Is(err, periodfile.ErrMissing) {
+				t.Fatalf("the error is %v, expected nil or a periodfile.ErrMissing", err)
+			} else if err == nil && slices.Equal(store.GetHeads(), initialHeads) {
+				violation = fmt.Errorf("the import has ended without a link of %s", nestedPath)
+			}
+			knownbug.ExpectFailure(t, "F822", violation)
+		})
 	}
 }
 
