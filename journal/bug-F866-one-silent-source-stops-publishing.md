@@ -29,3 +29,15 @@ K80's fix said that both tests required the bug. They did not: each has one bad 
 
 - `TestSlowSourceDelaysACallByTwoRoundTripsAtMost` is as it was before, with 200 ms for every call.
 - `TestSilentSourceDelaysFewCalls` allows two calls of 850 ms again, plus 0.4 ms for one round trip to the peers. Only that round trip is a cost of the right answer.
+
+## Second review
+
+A tester who wrote neither change accepts the new bound of `TestSilentSourceDelaysFewCalls`. Its phases, workload, duration and count of two delayed calls are those from before K80's fix.
+With the former bound it fails with a call of 850.4 ms. The 0.4 ms are exactly one simulated round trip, so the bound has no slack. The test is less strict by that much:
+the former call ended without any sample, which was K80. The round trip is the cost of asking the peers only after the source has been given up. A check that began earlier might hide it, and was not tried.
+
+That review found [F890](bug-F890-freeze-checks-in-a-loop.md). With its fix, common freezes of 5 s or 100 ms with failing sources gave no early stamp in seven runs beside `f` members that
+answered checks with a stale time or zero, at four and seven members, nor in two runs beside a member of release 97a26c95. The load average was 260 to 560, so a run had only 44 to 201 bulletins.
+Before K80's fix, 1 of 3 runs beside the stale member had early stamps, so these runs are weak evidence.
+Beside two of seven members that answered checks an hour ahead or not at all, no publish failed in outages of one or all sources.
+Publishing resumed after a change of roster, and after a stop and restart, during an outage of all sources.

@@ -384,7 +384,8 @@ func (k *Keeper) handleFreezeMessage(peer int, data []byte) error {
 			waitingCount.Add(1)
 			go func(arrivedAt time.Duration) {
 				defer waitingCount.Add(-1)
-				k.sendTimeReply(peer, nonce, k.QuerySource()(arrivedAt))
+				// A peer in an outage sets nonceFlagQuerySource. If that started a check, two such members would query in a loop.
+				k.sendTimeReply(peer, nonce, k.queryLatestBound(nonce&nonceFlagQuerySource == 0)(arrivedAt))
 			}(k.config.Counter.Read())
 		}
 	case data[0] == kindTimeReply && len(data) == timeReplySize:

@@ -268,12 +268,17 @@ func (k *Keeper) getMaxSampleWait() time.Duration { return checkTimeout + k.conf
 // on the true time that holds after any freeze, if the source is correct. It returns 0 if the source gives no sample, or is outvoted.
 // After an outage, an earlier sample or the peers' may serve: see waitForOutageEnd. The bound omits the result of computeExcessWidth.
 func (k *Keeper) QuerySource() (getLatest func(counterValue time.Duration) evidence.Time) {
+	return k.queryLatestBound(true)
+}
+
+// queryLatestBound is QuerySource. In an outage, it starts a freeze check only if mayQueryPeers is true.
+func (k *Keeper) queryLatestBound(mayQueryPeers bool) (getLatest func(counterValue time.Duration) evidence.Time) {
 	var sample *numberedSample
 	if request, isRequested := k.requestSample(); isRequested {
 		sample, _ = k.waitForAnswer(request, k.getMaxSampleWait()) // It is nil after an error.
 	}
 	if sample == nil {
-		sample = k.waitForOutageEnd()
+		sample = k.waitForOutageEnd(mayQueryPeers)
 	}
 	if sample == nil || k.isOutvoted(sample) {
 		return func(time.Duration) evidence.Time { return 0 }
@@ -298,9 +303,9 @@ func (k *Keeper) mayHideFreeze(newest *numberedSample) bool {
 	return newest.outageAt != 0 && k.config.Roster.GetFaultBound() > 0 && !k.hasRoundOfSamplesAfter(newest.outageAt)
 }
 
-// waitForOutageEnd returns a sample from after the last outage, or one that a freeze check has taken from the
+// waitForOutageEnd returns a sample from after the last outage, or, if mayQueryPeers is true, one that a freeze check has taken from the
 // sources of f+1 peers. It returns nil once mayHideFreeze is false, or the node refuses time.
-func (k *Keeper) waitForOutageEnd() *numberedSample {
+func (k *Keeper) waitForOutageEnd(mayQueryPeers bool) *numberedSample {
 	var confirmed chan *numberedSample
 	for newest := k.requests.newest.Load(); k.mayHideFreeze(newest) && !k.requests.hasStopped.Load(); newest = k.requests.newest.Load() {
 		if !newest.isLost {
@@ -308,7 +313,7 @@ func (k *Keeper) waitForOutageEnd() *numberedSample {
 		} else if _, err := k.GetTime(); err != nil {
 			break
 		}
-		if confirmed == nil {
+		if confirmed == nil && mayQueryPeers {
 			confirmed = make(chan *numberedSample, 1)
 			go k.sendConfirmedSample(confirmed)
 		}

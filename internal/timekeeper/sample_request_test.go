@@ -255,3 +255,35 @@ func TestOutvotedSourceGetsNoQueriesOnDemand(t *testing.T) {
 		})
 	})
 }
+
+// If a reply began a freeze check, the checks of two members in an outage would trigger each other without end.
+func TestTwoFailingSourcesCauseNoLoopOfFreezeChecks(t *testing.T) {
+	for _, memberCount := range []int{4, 7} {
+		synctest.Test(t, func(t *testing.T) {
+			machines := startMachines(t, memberCount)
+			updateMachines(machines[:2], sourceFaults["down"])
+			updateMachines(machines[2:], func(member *machine) { member.sampleCount = 0 })
+			machines[0].keeper.QuerySource()
+			time.Sleep(time.Second)
+			updateMachines(machines[2:], func(member *machine) {
+				if maxCount := int(time.Second/defaultPollInterval) + 2; member.sampleCount > maxCount {
+					t.Errorf("%d members: %d queries at a correct source, expected at most %d", memberCount, member.sampleCount, maxCount)
+				}
+			})
+		})
+	}
+}
+
+// The check needs the reply of the member in an outage, which needs a check of its own.
+func TestFailingSourceBesideAnAbsentMemberDelaysNoCheckOfAPeer(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		machines := startMachines(t, 4)
+		machines[3].updateState(func() { machines[3].isIsolated = true })
+		updateMachines(machines[:1], sourceFaults["down"])
+		startedAt := time.Now()
+		machines[1].expectTime(t)
+		if elapsed := time.Since(startedAt); elapsed > sampleTimeout {
+			t.Errorf("the check took %s, expected at most %s", elapsed, sampleTimeout)
+		}
+	})
+}
