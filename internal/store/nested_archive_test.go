@@ -3,6 +3,7 @@ package store
 import (
 	"errors"
 	"fmt"
+	"net/http"
 	"os"
 	"path"
 	"slices"
@@ -116,5 +117,27 @@ func TestImportWaitsForAnArchiveBelowThePrefixOfABucket(t *testing.T) {
 		t.Fatalf("the error is %v, expected a periodfile.ErrMissing that names %s", err, nestedPath)
 	}
 	requireNoError(t, bucket.(disk.WriteOnceFS).SupersedeFile(nestedPath))
+	requireNoError(t, f.importArchive(store))
+}
+
+func TestImportNamesTheTombstoneOfADeniedPrefix(t *testing.T) {
+	t.Parallel()
+	f := newBucketFixture(t, s3server.Start(t))
+	deniedPath, bucket := f.retention.Directory, f.retention.OpenFS()
+	f.retention.Directory = path.Dir(deniedPath)
+	requireNoError(t, periodfile.MarkRoot(bucket, f.retention.Directory))
+	f.server.SetFault(func(writer http.ResponseWriter, request *http.Request, forward http.Handler) {
+		if strings.Contains(request.URL.Query().Get("prefix"), path.Base(deniedPath)+"/") {
+			writer.WriteHeader(http.StatusForbidden)
+			return
+		}
+		forward.ServeHTTP(writer, request)
+	})
+	store, tombstonePath := openRetainingStore(t, vfs.NewMem(), f.retention), deniedPath+disk.SupersededSuffix
+	err := f.importArchive(store)
+	if !errors.Is(err, disk.ErrUnavailable) || errors.Is(err, periodfile.ErrMissing) || !strings.Contains(err.Error(), tombstonePath) {
+		t.Fatalf("the error is %v, expected only a disk.ErrUnavailable that names %s", err, tombstonePath)
+	}
+	requireNoError(t, bucket.(disk.WriteOnceFS).SupersedeFile(deniedPath))
 	requireNoError(t, f.importArchive(store))
 }

@@ -40,8 +40,8 @@ func (d *Directory) CheckNestedArchive() error {
 				return nil
 			}
 			children, err := d.searchSubdirectory(path)
-			if errors.Is(err, disk.ErrUnavailable) {
-				return err
+			if errors.Is(err, disk.ErrUnavailable) { // A policy can deny one prefix permanently.
+				return fmt.Errorf("%w; if only %s fails and has no backup, create the empty file %s", err, path, path+disk.SupersededSuffix)
 			} else if err != nil {
 				return fmt.Errorf("%w: if %s has a backup, first copy its epoch-* directories into %s; "+
 					"to continue, create the empty file %s%.0w", err, path, root, path+disk.SupersededSuffix, ErrMissing)
