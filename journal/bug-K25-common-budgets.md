@@ -98,7 +98,7 @@ A failed read fails the writer, and the recovery reads the lock from the log.
 
 **What remains.**
 
-- The buffers have separate limits. At 61 members they add up to about 270 MiB, by calculation: 80 to send, 60 to receive, 20 of deferred messages, 32 of blocks, 32 of writes, 20 of locks and 25 for the rest.
+- The buffers have separate limits. At 61 members they add up to about 290 MiB, by calculation: 80 to send, 60 to receive, 20 of deferred messages, 32 of blocks, 32 of writes, 20 of locks, 20 in a checkpoint and 25 for the rest.
   At 301 the deferred messages take 49 MiB. No test fills them all at once. Lower limits would need measurements of honest bulk traffic on idle hosts.
 - A write that delivers all locks indexes them in memory. A crash before its checkpoint, or a hole below it, buffers its payloads too.
 - The headers of a long run of small links are bounded only by 16,384 links for each sender.

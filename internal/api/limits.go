@@ -81,10 +81,11 @@ var (
 
 	uploadLimits = poolLimits{unit: "bytes of publish requests", capacity: totalBudgetSize, stallTimeout: uploadStallTimeout}
 	// A large body is in memory up to three times: as JSON, decoded, and encoded for its batches.
+	// With this reservation the largest one fits beside all streams and 2,500 TLS connections, which never yield.
 	largeUploadLimits = poolLimits{
 		unit: "bytes of large publish requests", capacity: largeBudgetSize,
 		waitTimeout: uploadStallTimeout, stallTimeout: uploadStallTimeout,
-	}.withReclaimableCost(3, 4<<20)
+	}.withReclaimableCost(3, 8<<20)
 	// uploadMemoryLimits has the memory of publish requests that largeUploadLimits has not. Only the budget bounds it.
 	uploadMemoryLimits = poolLimits{capacity: math.MaxInt64, stallTimeout: uploadStallTimeout}.withReclaimableCost(1, 10<<20)
 	// responseLimits has no waitTimeout, since a request holds its time slice when it learns the size.

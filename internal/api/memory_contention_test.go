@@ -125,15 +125,18 @@ func TestPublishWithoutMemorySkipsBeginPublish(t *testing.T) {
 }
 
 func TestLargestBatchFitsBesideLiveStreamsAndIdleConnections(t *testing.T) {
-	const streamCount, connectionCount = 500, 2000
-	budget := newMemoryBudget()
-	acquireUnits := func(limits poolLimits, size int64) error {
-		limits.detectsDeadHosts = false // The holder has no socket.
-		return budget.newPool(limits).newLease(new(connection)).acquireUnits(t.Context(), size)
+	admitBatch := func(streamCount, connectionCount int64) error {
+		budget := newMemoryBudget()
+		acquireUnits := func(limits poolLimits, size int64) error {
+			limits.detectsDeadHosts = false // The holder has no socket.
+			return budget.newPool(limits).newLease(new(connection)).acquireUnits(t.Context(), size)
+		}
+		requireNoError(t, acquireUnits(streamLimits, streamCount))
+		requireNoError(t, acquireUnits(computeConnectionLimits(true), connectionCount))
+		return acquireUnits(largeUploadLimits, client.MaxBatchSize+requestOverhead)
 	}
-	requireNoError(t, acquireUnits(streamLimits, streamCount))
-	requireNoError(t, acquireUnits(computeConnectionLimits(true), connectionCount))
-	knownbug.ExpectFailure(t, "F872", acquireUnits(largeUploadLimits, client.MaxBatchSize+requestOverhead))
+	requireNoError(t, admitBatch(streamLimits.capacity, 2500))
+	knownbug.ExpectFailure(t, "F872", admitBatch(streamLimits.capacity, 4000))
 }
 
 func TestUnfinishedHeadersWithoutATokenTakeSharedMemory(t *testing.T) {
