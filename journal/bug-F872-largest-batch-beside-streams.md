@@ -15,7 +15,7 @@ No retry can succeed while those clients stay. Before that fix it was admitted, 
 | Charge a stream fully only while its write blocks | A blocked write that finds no memory must close a subscriber that has paused only briefly. |
 | Charge a body three times only once it has arrived | It helps the streams beside slow uploads, and not the batch. |
 
-**Change.** Large uploads have a reservation of 8 MiB, in place of 4. A batch of 16 MiB then fits beside all 512 streams and 2,500 TLS connections, and a smaller one always.
+**Change.** Large uploads have a reservation of 8 MiB, in place of 4. A batch of 16 MiB then fits beside all 512 streams and 2,500 TLS connections, and one of 7 MiB whenever no other large one is in progress. By calculation, F745's worst case grows by 12 MiB.
 On real nodes the case above is admitted, at 177 MiB. Clients that fill all limits took 219 MiB before, and 219 and 226 after. A reservation of 16 MiB removed the bug, and took that load to 302 MiB, so it was not kept.
 
 **Test.** `TestLargestBatchFitsBesideLiveStreamsAndIdleConnections` requires the admission beside 2,500 connections, which failed before. It is marked for 4,000.
